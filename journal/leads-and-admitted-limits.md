@@ -7,17 +7,17 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 |---|---|---|
 | `not_acknowledged` with syncs of 60 ms or more | fixed | journal/slow-sync-gives-false-not-acknowledged.md; a load above what the disks can sync still fails, correctly. |
 | Two restored backups pass for kept disks | limit | By argument: the three that answer see exactly what they would if the id had never been sent and the fourth were dead, and must then acknowledge; docs/control-protocol.md states it. |
-| Checker quadratic in failed requests | fixed | By reading only: `is_gateway_healthy()` is a binary search, and `find_expiry_time()` reads the failed attempts of a value only for a version that was applied and never acknowledged. |
+| Checker quadratic in failed requests | fixed | `check` took 0.45 s of CPU for 10,000 refused requests and 2.7 s for 40,000, in one trial each on a loaded machine. |
 | Retry refused after limits are narrowed | fixed | journal/narrowed-limits-refuse-applied-request.md and journal/invalid-setpoint-may-take-effect.md. |
 | Catch-up never ends under load on a slow disk | fixed | journal/slower-disk-never-catches-up-under-load.md. |
-| `no_quorum` in a cold start with all sensors down | limit | By reading: a controller without samples cannot drive, and so neither applies nor answers a setpoint; the refusal is true, because nothing is written. |
+| `no_quorum` in a cold start with all sensors down | limit | A controller without samples cannot drive or answer; in a trial neither refused value was ever applied. |
 | Versions halve with `gateway_count` lowered to 1 | fixed | journal/lowered-gateway-count-halves-versions.md. |
 | First `up` killed while it writes the stores | fixed | journal/killed-first-start-requires-setpoint.md; tested on the files that such a kill leaves. |
 | Upgrade with `gateway_count` raised to 2 drops expired ids | fixed | journal/upgrade-with-second-gateway-forgets-ids.md. |
 | Setpoint estimate ignores the poll in every cycle | fixed | journal/slow-gateway-link-refuses-setpoints.md; the estimate covers one request at a time, not a sustained load. |
 | `cycle_us = 625` with 20 ms syncs leaves requests `unknown` | fixed | journal/accepted-plant-acknowledges-no-setpoint.md; a trial now acknowledges 59 of 59. |
-| Mode `off` accepts 1e-9 | no bug | By reading: that mode ignores its value, and docs/operating.md now says so. |
-| `disk = "empty"` does not sync `nodes/` | fixed | By reading, with no test: `DiskService::cut_power()` now syncs it, and an error there is reported and no longer ends the plant. |
+| Mode `off` accepts 1e-9 | no bug | That mode ignores its value; in a trial 1e-9 and 1e300 were kept across restarts of all controllers. |
+| `disk = "empty"` does not sync `nodes/` | fixed | `test_crash_with_an_empty_disk_syncs_the_directory_of_all_nodes`. |
 | A8 | limit | The second checker is deliberately stricter, and docs/guarantees.md now says that it has no such exception. |
 | A19 | limit | A surviving committed copy now returns (journal/surviving-setpoint-copy-is-overwritten.md); nothing can restore a setpoint whose copies are all gone, and three controllers drive the older one until the survivor is heard. |
 | A20 | fixed | journal/request-id-gets-second-version.md; two restored backups remain a limit. |
@@ -27,14 +27,14 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | B5 | fixed | journal/request-id-gets-second-version.md; `RequestIds.RetryWaitsForTheOnlyDiskThatHasItsBinding` has the case. |
 | B6 | fixed | journal/request-id-gets-second-version.md; the same test has the paused fourth controller. |
 | B7 | fixed | journal/surviving-setpoint-copy-is-overwritten.md; the older setpoint lasts only until the survivor is heard, if it had marked the newer one committed. |
-| B8 | limit | Fixed for generated ids and declared retries (journal/evicted-request-id-reverts-setpoint.md); a bounded store cannot recognise the undeclared retry of any other id, which has an expected-failure test. |
-| B9 | open | By reading, never seen: it needs versions that lead plant time, a gateway's restart and a coincidence of about 2^-23; docs/control-protocol.md now states it. |
+| B8 | limit | Fixed for generated ids, declared retries, and late retries at the gateway that answered `unknown` (journal/evicted-request-id-reverts-setpoint.md, journal/retry-of-unknown-replaces-newer-setpoint.md); a bounded store cannot recognise every other retry, which has an expected-failure test. |
+| B9 | fixed | journal/restarted-gateway-repeats-version.md; it repeated every time, and now needs a gateway that has the version neither on its disk nor from its peer. |
 | B10 | fixed | journal/old-unknown-write-applied-at-restart.md and journal/few-bridges-controller-keeps-old-setpoint.md; an old write can still win a start at which too few stores and bridges are present to refute it. |
 | B11 | no bug | Not reproduced: 32 unthrottled clients on both gateways got status 200 for all 265,371 requests, and the history has the same count; the cause of the one earlier 504 is still not proven. |
 | B13 | fixed | journal/distant-gateway-shows-old-setpoint.md; with links of 7.5 ms a running plant lagged 8 cycles and now 2; a delay above the grace period, or steady queueing, still adds. |
 | B48 | limit | By argument: an id keeps one version for good, so the retry of an earlier run's request must be acknowledged with that older version. |
 | B53 | limit | docs/control-protocol.md now also states the narrowed eviction; `cycle.pml` permits more than the code does, so no class can replay it. |
-| A survivor whose version leads plant time wins at a restart | open | journal/leading-survivor-replaces-later-setpoint.md; fixed, with its `version_not_newer`, if the gateway has seen that version; the case with a restarted gateway has an expected-failure test. |
+| A survivor whose version leads plant time wins at a restart | open | journal/leading-survivor-replaces-later-setpoint.md; fixed if the gateway has that version on its disk or from its peer; the rest has expected-failure tests. |
 | `twin_deviation` in campaign seed 776, run 3336 | fixed | A sensor over 50 µs early read the previous cycle; `journal/allowed-clock-error-delays-samples.md`, which states what remains with many units. |
 | `slow_rejoin` in campaign seed 771, run 3259 | fixed | `journal/slow-rejoin-after-sensor-faults.md`. |
 | `slow_rejoin` in campaign seed 77102, run 1065 | not tried | Its options were not recorded; it passes with the defaults and with nine guessed options, in release 0.2.0 too. |
@@ -78,8 +78,8 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | B29 | fixed | `journal/ieeest-controller-cannot-rejoin.md`. |
 | B31 | limit | No node holds the regulator's state once all four controllers have restarted, which is beyond the premise. |
 | B32 | fixed | Lost heat gave a false `fail` 114 s later; `journal/lost-heat-gives-false-fail.md`. Restarts during a reload gave none. |
-| B51 | not tried | The assertions that accept `undecided` were not reviewed; a regression scenario now has to state any verdict but `pass`. |
-| `slow_rejoin` in campaign seed 88101, run 191 | fixed | It passes since `journal/joiner-with-two-sensors-never-rejoins.md`; its cause was not traced separately. |
+| B51 | fixed | `has_no_breach()` and `is_safe()` accept `undecided` only for a final transient or a record, and every test that uses them still passes. |
+| `slow_rejoin` in campaign seed 88101, run 191 | fixed | Two builds from before `journal/joiner-with-two-sensors-never-rejoins.md` fail it, with a joiner that hears two sensors, and the present one passes. |
 | A3, B20: an archive of 40 units lacks a record for 2.65 s | fixed | `record-not-replicated-in-time.md`; the campaign's scenario is a system test, and meets the limit. |
 | A13: the dump estimate is fitted, and archives have no congestion control | open | The one collapse that a tester showed is fixed (`remote-archives-stall-accepted-dump.md`); the estimate is still no bound and was not tried further, but a late record gives `fail`, never `pass`. |
 | A22, B47: a trigger that arrives over 1 s late loses a healthy sensor's record | limit | By reading: only the cut-off sensor knew the event, a ring of any size overwrites samples after some delay, and the record is reported as `trigger_missed`. |
@@ -113,7 +113,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A simulator's outage reaches clients as HTTP 400 | fixed | `simulator-outage-reported-as-bad-request.md` and `undurable-trigger-reported-as-bad-request.md`. |
 | One nine-host recovery took 42 s, and a host outlived `down` | no bug | Not repeated: 40 recoveries of nine hosts from one to five kills or freezes took at most 1.1 s and four stops 0.6 s; `down-after-up-leaves-hosts-running.md` fixed a possible cause. |
 | Hosts whose scenarios differ only in events accept each other | fixed | `test_hosts_with_different_events_refuse_each_other` passes. |
-| A host without stores keeps narrowed limits that the racks refuse | limit | By reading: it cannot know their setpoints when it starts, nothing is lost, and the log names the hosts with another scenario. |
+| A host without stores keeps narrowed limits that the racks refuse | limit | In a trial the racks exited with 2, the log named them, and the plant resumed with its setpoint under wider limits. |
 | With only UDP blocked, a host counts as live | fixed | `host-with-blocked-udp-counts-as-live.md`. |
 | A host without nodes never counts as failed | fixed | `host-without-nodes-counts-towards-majority.md`. |
 | `--local 80` does not start on 8 cores | limit | Seen again; 80 hosts send 126,400 heartbeats a second, polling only the ready links did not help, and docs/deployment.md states it. |
@@ -128,15 +128,15 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | `finished` is synced and the history is not | fixed | `finished-history-not-synced.md` and `host-files-not-synced.md`; no real power loss was tried. |
 | A killed host of nodes keeps its disks without a sync | fixed | `host-files-not-synced.md`. |
 | A key of mode 660 is accepted | no bug | By reading: mode 600 is a condition of the promise, not a promised refusal, and refusing a key that is shared with a group would stop working installations. |
-| A24 | limit | By reading: two controllers cannot know that they have the acknowledged setpoint, so they hold; docs/distributed-plant.md now lists it under Limits. |
-| A25 | limit | Copies, files of 0.2.0 and snapshots from before a known start are detected; `old-disk-rolls-back-six-hosts.md` shows that no rule can detect the rest, which has an expected-failure test. |
-| A28 | limit | By reading: only a real power loss loses the undo records, and the writes that differ were never confirmed; partitions are fixed in `replay-differs-after-partition.md`. |
+| A24 | limit | In a trial, a run with two racks refused a setpoint with `no_quorum`, gave `outside`, and drove with the acknowledged setpoint once a third was back. |
+| A25 | limit | A host that returns now restores its verdicts; `old-disk-rolls-back-six-hosts.md` lists what remains, and why. |
+| A28 | not tried | It needs a real power loss; by reading, the writes that differ were never confirmed, and partitions are fixed in `replay-differs-after-partition.md`. |
 | A37 | no bug | A minority exits with 3 after `shutdown_timeout_ms`; `test_minority_ends_without_a_verdict_and_can_resume` passes. |
 | A53 | no bug | Any winner is correct, `Takeover.PrefersTheFirstLiveCandidate` tests the preference, and the manual now calls it a head start. |
-| B21 | limit | By reading: the unchecked history of a lost host is on its disk alone, so `no_verdict` is the true answer; one more false `outside` is fixed in `host-without-nodes-counts-towards-majority.md`. |
+| B21 | limit | In a trial, a breach just before the simulator was cut off was reported once it returned, and only the last 5 ms had `no_verdict`. |
 | B22 | limit | By reading: no host is left to ask, so status 3 (no verdict here) is true; `--local` exits with the verdict. |
 | B27 | no bug | Not repeated on separate machines, which were not available; the hangs found since are in `cascade-never-ends-with-two-cut-links.md` and `returned-rack-blocks-the-simulator.md`. |
-| B28 | limit | A hung disk now ends its host (`test_host_with_a_hung_disk_stops_and_the_plant_continues`); a process that hangs otherwise is still not replaced, and no such hang is known. |
+| B28 | limit | A hung disk ends its host, and a trial found `stopped-fork-server-hangs-plant.md`, now fixed; a node that is held by a debugger is still waited for. |
 | B49 | no bug | As A53. |
 | B54 | no bug | With the boot-id rule removed only from the choice of a task, the simulation's safety check fired at seed 126 (`takeover.md`). |
 | B57 | limit | Encryption of HTTP and Modbus would be a new feature; the README and the manual require a trusted network. |
@@ -154,7 +154,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A controller with one faulty sensor supplies the unit's measurement | fixed | one-controller-decides-unit-status.md |
 | A booted gateway shows a tripped unit in mode `voltage` | fixed | restarted-gateway-shows-tripped-unit-regulating.md |
 | A connection is refused just after a cold `up` | fixed | cold-start-prints-addresses-too-early.md; by reading only, and 12 trials did not show it |
-| A slow bridge raises no alarm | not tried | |
+| A slow bridge raises no alarm | no bug | `slow` delays only its frames, which have no deadline and no alarm condition; with delays of 0.8, 5 and 300 ms the distance from the twin stayed at 0.002%. |
 | A10, B42 | fixed | duplicates-on-several-links-break-deadline.md; without `policing` no switch eliminates duplicates |
 | A11, A12 | open | Partly fixed: node-declared-dead-after-cut-has-ended.md. One transit is unavoidable; a node that cannot tell that it is suspected still needs a probe's round trip |
 | A35 | limit | An alarm whose observer died ends without a row, because no node observed its end; docs/alarms.md states it. By reading |
@@ -213,3 +213,14 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | B52 | limit | The real disk code is exercised by the system tests, not by campaigns |
 | B56 | not tried | No arm64 machine was available |
 | B58 | fixed | replay-loads-native-code-without-consent.md |
+| The stability test omits the limiters | fixed | A short run passed a unit that slips poles on its limiter; `journal/instability-on-limiter-passes.md`. |
+| A rack that is locked out by narrowed limits blocks the plant's start | fixed | `narrowed-limits-lock-out-absent-rack.md`; on one host, a trial with one such controller started and passed. |
+| A refused `fork` on the simulator's host delays the takeover | fixed | `client-request-delays-takeover-30-s.md`. |
+| The frames of `realtime` need an MTU of 1,500 | limit | docs/deployment.md states it; trials with 12 units behind 1,420 and 1,280 bytes lost about 300 datagrams and passed. |
+| `peerex setpoint` drops its implicit retry on a plant of 0.2.0 | fixed | journal/command-retry-on-old-plant-replaces-newer-setpoint.md. |
+| A trigger in a pause of the whole unit vanishes with `pass` | fixed | trigger-in-pause-vanishes-with-pass.md. |
+| The checker trusts `spool_full` | fixed | spool-full-accepted-without-evidence.md; shown on a synthetic history only. |
+| `GET /faults` lags a confirmed change | fixed | fault-list-lags-confirmed-change.md. |
+| A trigger of several units gives 400 although some recorded | fixed | partly-accepted-trigger-gives-400.md. |
+| `Host: [::1].example.test` is accepted | fixed | host-with-suffix-accepted.md. |
+| Long switch names overflow the telemetry's packet | no bug | 300 switches with names of the maximum length and all uplinks down gave a network document of 136,419 bytes; the largest counters would add about 38,000, and the limit is 196,608. |

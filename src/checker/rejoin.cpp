@@ -10,8 +10,6 @@ constexpr Clause kStateMismatch{"state_mismatch", true};
 constexpr Clause kSlowRejoin{"slow_rejoin"};
 /// An excluded sensor counts again once it has been right for this long.
 constexpr TimeNs kSensorRecoveryNs = 20 * kMillisecond;
-/// A match takes half of the time to rejoin, so fewer consecutive setpoints cannot make it late.
-constexpr Cycle kMinStreamCycleCount = kResumeCycleCount / 2;
 
 /// Returns when several sensors have just been wrong, which is beyond the premise, and `controller` hears no other.
 IntervalSet find_voltage_shortages(const UnitEvidence& evidence, NodeId controller) {
@@ -23,28 +21,6 @@ IntervalSet find_voltage_shortages(const UnitEvidence& evidence, NodeId controll
     has_voltage |= ~(excluded.back() | evidence.get_unhealthy(sensor) | faults.find_outages(sensor, controller));
   }
   return find_overlaps(excluded, 2) - has_voltage;
-}
-
-/// Returns when the peers take a new setpoint in each of many consecutive cycles, and a gateway reaches them but not
-/// `controller`. It then learns each one a cycle after them, and so never has the equal setpoint that a match requires.
-IntervalSet find_unheard_setpoint_streams(const UnitEvidence& evidence, NodeId controller) {
-  const StationEvidence& station = evidence.station;
-  IntervalSet unheard_streams;
-  for (const ControllerTrace& peer : evidence.controllers) {
-    IntervalSet changes;
-    for (const DrivingSpan& span : peer.driving_spans)
-      changes.add({span.start_ns, span.start_ns + evidence.cycle_ns * 3 / 2});
-    IntervalSet streams;
-    for (const TimeInterval& interval : changes) {
-      if (interval.get_duration_ns() > kMinStreamCycleCount * evidence.cycle_ns) streams.add(interval);
-    }
-    for (int index = 0; index < station.layout.gateway_count; ++index) {
-      const NodeId gateway = station.layout.get_node(NodeRole::kGateway, kNoUnit, index);
-      unheard_streams |= (streams & station.faults.find_outages(gateway, controller)) -
-                         station.faults.find_outages(gateway, peer.node) - station.faults.get_node(gateway).stopped;
-    }
-  }
-  return unheard_streams;
 }
 
 class RejoinChecker {
@@ -91,8 +67,7 @@ class RejoinChecker {
       if (has_rejoined) rejoins.push_back({trace.node, attempt.start_ns, attempt.end_ns, limit == kRestartCycleCount});
       if (cycle_count <= limit) continue;
       const bool had_time_within_premise = std::ranges::any_of(
-          IntervalSet{attempt} - evidence_.unable_to_start - find_voltage_shortages(evidence_, trace.node) -
-              find_unheard_setpoint_streams(evidence_, trace.node),
+          IntervalSet{attempt} - evidence_.unable_to_start - find_voltage_shortages(evidence_, trace.node),
           [&](const TimeInterval& part) { return part.get_duration_ns() > limit * cycle_ns_; });
       log_.add_breach({kSlowRejoin, trace.node, attempt, !had_time_within_premise},
                       "could reach a driving peer for {} cycles and published no command; the limit is {}", cycle_count,

@@ -76,3 +76,14 @@ def test_replies_from_another_trunk_do_not_make_congested_nodes_dead():
                   {name = "hall", uplink = "room", rate_mbit_s = 48, nodes = "u*.[sb]*"}]
         event = [{at_ms = 36, type = "crash", target = "archive1"}]""")
     assert " 0 falsely declared dead" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/healthy-link-named-after-trunk-repair.md")
+def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
+    scenario = write_scenario("""duration_ms = 1100
+        plant.unit_count = 3
+        event = [{ at_ms = 11, type = "link_down", target = "b.hall/up", duration_ms = 227 },
+                 { at_ms = 226, type = "pause", target = "u01.s2", duration_ms = 223 }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "u01.s2/b,link_down" not in run_peerex("export", "run", "alarms").stdout
