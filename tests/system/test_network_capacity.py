@@ -144,3 +144,66 @@ def test_barely_accepted_plant_starts_cold_and_passes_a_dump(seed):
     metrics = report["metrics"]
     assert metrics["setpoints_acknowledged"] == len(report["units"]), description
     assert metrics["records_complete"] > 0 == metrics["records_lost"] + metrics["records_pending"], description
+
+
+def check_dump_if_accepted(text):
+    scenario = write_scenario(text)
+    status = subprocess.run([PROGRAM, "analyze", scenario], capture_output=True).returncode
+    assert status in (0, 1)
+    if status == 0:
+        run_peerex("run", scenario, "--output=run", "--runtime=inprocess", "--jobs=1")
+
+
+def test_late_dump_through_an_overloaded_trunk_to_distant_archives_is_refused():
+    check_dump_if_accepted("""
+        duration_ms = 19239
+        event=[{at_ms=6824,type='trigger_record',target='u*'}]
+        plant.unit_count = 4
+        plant.sensors_per_unit = 3
+        plant.bridges_per_unit = 5
+        plant.gateway_count = 1
+        plant.archive_count = 1
+        timing.cycle_us = 1000
+        timing.deadline_us = 400
+        timing.stagger = true
+        timing.background_poll_us = 350
+        discovery.scope = "unit"
+        network.topology = "shared-trunk"
+        network.preemption = true
+        network.shaping = true
+        network.max_payload_bytes = 1104
+        network.queue_capacity_bytes = 8192
+        recorder.sample_rate_hz = 12800
+        recorder.post_trigger_ms = 1127
+        recorder.dump_rate_mbit_s = 600
+        recorder.pre_trigger_ms = 6524
+        link."archive*/?".delay_us = 40000
+        link."?.hall/up".rate_mbit_s = 32.743""")
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=False, reason="the dump's estimate is no bound for an overloaded port")
+def test_late_dump_through_an_overloaded_trunk_with_under_1_mbit_s_to_spare_is_refused():
+    check_dump_if_accepted("""
+        duration_ms = 11137
+        event=[{at_ms=1046,type='trigger_record',target='u*'},{at_ms=0,type='switch_reboot',target='a.room'}]
+        plant.unit_count = 4
+        plant.sensors_per_unit = 3
+        plant.bridges_per_unit = 6
+        plant.gateway_count = 1
+        plant.archive_count = 2
+        timing.cycle_us = 1000
+        timing.deadline_us = 400
+        timing.stagger = true
+        timing.background_poll_us = 1875
+        discovery.scope = "unit"
+        network.topology = "shared-trunk"
+        network.preemption = true
+        network.shaping = true
+        network.max_payload_bytes = 515
+        network.queue_capacity_bytes = 262144
+        recorder.sample_rate_hz = 15573
+        recorder.pre_trigger_ms = 746
+        recorder.post_trigger_ms = 367
+        recorder.dump_rate_mbit_s = 11
+        link."?.hall/up".rate_mbit_s = 26.207""")

@@ -161,8 +161,10 @@ class BackgroundEstimator {
     return {path.total_us, limit_cycles * cycle_us_, path.port, get_spare_rate_mbit_s(path.port, traffic_class)};
   }
 
-  /// Returns the rate at which new chunks cross a port that the sensors offer offered_mbit_s.
-  [[nodiscard]] double get_goodput_mbit_s(PortId port, double offered_mbit_s, double chunk_bytes) const {
+  /// Returns the rate at which new chunks cross a port that the sensors offer offered_mbit_s. `path_delay_us`
+  /// is the fixed delay from a sensor to an archive.
+  [[nodiscard]] double get_goodput_mbit_s(PortId port, double offered_mbit_s, double chunk_bytes,
+                                          double path_delay_us) const {
     // The sensors of a unit send at the same instant, and without the stagger all do. A queue drops the excess.
     const double burst_count =
         plant_.timing.stagger ? std::ceil(get_flow_count(port, Topic::kRecordChunk) / plant_.layout.sensors_per_unit)
@@ -185,7 +187,10 @@ class BackgroundEstimator {
     if (repetition_count > 0 && queue_bits / rate_mbit_s > 1000 * plant_.network.max_queue_time_ms) return 0;
     // An archive that falls behind also fetches the records from the other one.
     const double source_count = get_flow_count(port, Topic::kArchiveRepair) > 0 ? 2 : 1;
-    return rate_mbit_s / source_count / (1 + repetition_count) / (1 + kOverloadPenalty * offered_mbit_s / rate_mbit_s);
+    // A dropped chunk stalls its window for the retransmission timeout, which the links' round trip lengthens.
+    const double timeout_factor = 1 + std::floor(2 * path_delay_us / cycle_us_) / kRetransmissionTimeoutSteps;
+    return rate_mbit_s / source_count / timeout_factor / (1 + repetition_count) /
+           (1 + kOverloadPenalty * offered_mbit_s / rate_mbit_s);
   }
 
   [[nodiscard]] BackgroundEstimate estimate_dump() const {
@@ -213,7 +218,7 @@ class BackgroundEstimator {
       if (sensor_count == 0) continue;
       const double offered_mbit_s = std::min(sensor_count * chunk_mbit_s * kMaxSensorChunksPerCycle,
                                              dump_rate_mbit_s * sensor_count / get_sensor_count());
-      const double goodput_mbit_s = get_goodput_mbit_s(port, offered_mbit_s, chunk_bytes);
+      const double goodput_mbit_s = get_goodput_mbit_s(port, offered_mbit_s, chunk_bytes, longest_path.total_us);
       const double time_us = goodput_mbit_s > 0 ? sensor_count * record_bits / goodput_mbit_s : kUnbounded;
       if (time_us <= estimate.time_us) continue;
       estimate = {
