@@ -13,10 +13,11 @@ CLOCKS_BEHIND = '{at_ms = 690, type = "clock_error", target = "u01.*", duration_
 UNIT_RESTART = '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 20},'
 
 
-def run_events(events: str) -> tuple[str, list[float]]:
+def run_events(events: str, expected_status: int = 1) -> tuple[str, list[float]]:
     """Returns the verdict and the final setpoints."""
     scenario = write_scenario(f"duration_ms = 1200\nplant.unit_count = 1\nevent = [{events}]")
-    output = run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run", expected_status=1).stdout
+    output = run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run",
+                        expected_status=expected_status).stdout
     setpoints_pu = [float(row["setpoint_pu"]) for row in export_rows("controllers")[-4:]]
     return output.partition("Verdict: ")[2].split()[0], setpoints_pu
 
@@ -66,7 +67,8 @@ def test_restarted_gateway_does_not_repeat_a_leading_version_that_no_quorum_show
         {at_ms = 450, type = "crash", target = "gateway?", duration_ms = 20},
         {at_ms = 640, type = "pause", target = "u01.c4", duration_ms = 50},
         {at_ms = 650, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway2", request_id = "b"},
-        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"}""")
+        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"}
+        """, expected_status=0)
     _, second, retry = export_rows("setpoints")
     assert (second["result"], retry["result"]) == ("acknowledged", "acknowledged")
     assert int(retry["version"]) < int(second["version"])

@@ -56,7 +56,13 @@ void Takeover::advance(TimeNs now_ns, HostSet live_hosts, HostSet unstable_hosts
 
 void Takeover::check_stalled_hosts(const HostSet& stalled_hosts) {
   if (!owns_newest_run() || stalled_hosts.none() || options_.quorum.is_quorum(live_hosts_ & ~stalled_hosts)) return;
+  if (!has_newest_run_stalled()) stall_ns_ = now_ns_;
   stalled_run_ = abandoned_run_ = state_.get_run_number();
+}
+
+bool Takeover::can_report_check() const {
+  return !has_newest_run_stalled() ||
+         (options_.quorum.is_quorum(live_hosts_ & ~unstable_hosts_) && now_ns_ < stall_ns_ + kStalledCheckTimeoutNs);
 }
 
 HostReport Takeover::make_report() const {
@@ -163,7 +169,7 @@ bool Takeover::needs_new_run() const {
     return boot_id != run.owner_boot_id || (state_.is_stop_requested ? !is_checking : abandoned_run >= run.number);
   };
   if (run.owner == options_.self)
-    return is_ended(options_.boot_id, abandoned_run_, progress_.number == run.number && !has_newest_run_stalled());
+    return is_ended(options_.boot_id, abandoned_run_, progress_.number == run.number && can_report_check());
   if (!live_hosts_.test(run.owner)) return true;
   const auto report = reports_.find(run.owner);
   if (report == reports_.end()) return false;

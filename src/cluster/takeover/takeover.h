@@ -62,6 +62,8 @@ class Takeover {
   static constexpr Cycle kCycleMargin = 256;
   /// A process that has seen no run in progress waits this long for every host, so that none starts as failed.
   static constexpr TimeNs kStartTimeoutNs = 30 * kSecond;
+  /// A stop waits this long after a stall for the check of an owner whose new connections work.
+  static constexpr TimeNs kStalledCheckTimeoutNs = 15 * kSecond;
   /// A process that has just started connects to its peers within this time.
   static constexpr TimeNs kConnectTimeoutNs = kSecond;
 
@@ -135,6 +137,7 @@ class Takeover {
   /// then continues its run unless a majority has agreed on the next.
   [[nodiscard]] bool is_waiting_for_owner() const;
   [[nodiscard]] bool can_simulate() const;
+  [[nodiscard]] bool can_report_check() const;
   [[nodiscard]] bool has_newest_run_stalled() const { return stalled_run_ == state_.get_run_number(); }
   /// Returns this host, and the peers that request the next run.
   [[nodiscard]] HostSet find_requesters() const;
@@ -163,6 +166,7 @@ class Takeover {
   std::uint64_t abandoned_run_ = 0;
   /// The last run that check_stalled_hosts() has abandoned.
   std::optional<std::uint64_t> stalled_run_;
+  TimeNs stall_ns_ = 0;
   std::uint64_t served_run_ = 0;
   std::uint64_t first_run_ = 0;
   bool has_initial_files_ = false;

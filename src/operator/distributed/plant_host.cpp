@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "cluster/link/host_sockets.h"
 #include "cluster/remote/node_server.h"
 #include "cluster/remote/remote_nodes.h"
 #include "cluster/takeover/run_placement.h"
@@ -305,9 +306,15 @@ class PlantHost {
   void record_majority_cycle(const RemoteNodes& remote_nodes, const ContinuedRun& run) {
     HostSet hosts = HostSet().set(self_);
     HostSet stalled_hosts;
+    // After a freeze, the reports and heartbeats that waited in this host's socket look new.
+    const TimeNs now_ns = read_monotonic_clock_ns();
+    if (now_ns - std::exchange(last_cycle_wall_ns_, now_ns) > placement_.failure_timeout_ns / 2)
+      fresh_reports_wall_ns_ = now_ns + placement_.failure_timeout_ns;
+    HostSet unconfirmed_hosts;
     for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
       if (host == self_) continue;
       stalled_hosts[host] = candidates_.size() > 1 && remote_nodes.has_nodes(host) && remote_nodes.is_stalled(host);
+      unconfirmed_hosts[host] = !remote_nodes.has_nodes(host) && now_ns < fresh_reports_wall_ns_;
       // No step waits for a host without nodes, so it must drop out before those that fell silent together with it.
       hosts[host] = remote_nodes.has_nodes(host) ? !remote_nodes.has_failed(host)
                                                  : run.is_served_by(host) && network_.get_status(host).silence_ns <=
@@ -319,7 +326,7 @@ class PlantHost {
     }
     takeover_.access_takeover([&](Takeover& takeover) {
       takeover.check_stalled_hosts(stalled_hosts);
-      if (get_quorum_rule(placement_).is_quorum(hosts & ~stalled_hosts))
+      if (get_quorum_rule(placement_).is_quorum(hosts & ~stalled_hosts & ~unconfirmed_hosts))
         majority_cycle_ = takeover.get_progress().cycle;
     });
   }
@@ -519,6 +526,9 @@ class PlantHost {
   std::mutex address_mutex_;
   /// The last cycle that this host simulated together with a majority.
   Cycle majority_cycle_ = 0;
+  TimeNs last_cycle_wall_ns_ = 0;
+  /// Before this time, a host without nodes does not count towards that majority.
+  TimeNs fresh_reports_wall_ns_ = 0;
   /// The hosts that took part in the newest simulated cycle. Only the simulator's thread reads it without the mutex.
   HostSet joined_hosts_;
   std::mutex joined_hosts_mutex_;

@@ -262,6 +262,19 @@ TEST(Takeover, StopDoesNotWaitForTheCheckOfAStalledOwner) {
   EXPECT_EQ(owner.make_report().requested_run, 2);
 }
 
+TEST(Takeover, StopWaitsForTheCheckOfAStalledOwnerWhoseNewConnectionsWork) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  Takeover owner = hosts.get_takeover(0);
+  owner.check_stalled_hosts(0b110);
+  ClusterState state = owner.get_state();
+  state.is_stop_requested = true;
+  owner.set_agreed_state(state);
+  EXPECT_EQ(owner.make_report().requested_run, 0);
+  owner.advance(6 * kSecond + Takeover::kStalledCheckTimeoutNs, 0b111);
+  EXPECT_EQ(owner.make_report().requested_run, 2);
+}
+
 TEST(Takeover, ReplacesAnOwnerThatCannotLearnOfItsRun) {
   SimulatedHosts hosts(3, 1);
   hosts.run_for(5 * kSecond);
