@@ -61,7 +61,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A18 | limit | By reading: no promise covers the sharing in field forcing, and docs/regulators.md states it. |
 | A31 | limit | By reading: stations exchange at an interval, which `grid.exchange_interval_ms` shortens and docs/cascade.md states. |
 | A32 | limit | By reading: a common error below 2% is within the error of the estimate that checks the sensors, and is beyond the premise. |
-| A36 | not tried | It costs only the check's time, and no hang is known. |
+| A36 | limit | It costs only time: with 10,000 and 40,000 `slow` faults and as many rejoins of a peer, `check` took 2.9 s and 19 s of CPU time for 200 s and 800 s of plant time; the scan is in `state_match.cpp`. |
 | A38 | limit | By reading: a joiner cannot know a newer state than its late peers have delivered; docs/guarantees.md states the exception. |
 | A39, B36, B37 | limit | A peer of which no frame arrives looks like a crashed one, so waiting for it would forbid every start; audit seed 1115 now passes. |
 | A40, B45 | limit | By reading: a regulator cannot hold 1% while a neighbour moves the bus, and the neighbour's breach is reported, so the run never passes. |
@@ -81,7 +81,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | B51 | fixed | `has_no_breach()` and `is_safe()` accept `undecided` only for a final transient or a record, and every test that uses them still passes. |
 | `slow_rejoin` in campaign seed 88101, run 191 | fixed | Two builds from before `journal/joiner-with-two-sensors-never-rejoins.md` fail it, with a joiner that hears two sensors, and the present one passes. |
 | A3, B20: an archive of 40 units lacks a record for 2.65 s | fixed | `record-not-replicated-in-time.md`; the campaign's scenario is a system test, and meets the limit. |
-| A13: the dump estimate is fitted, and archives have no congestion control | open | The one collapse that a tester showed is fixed (`remote-archives-stall-accepted-dump.md`); the estimate is still no bound and was not tried further, but a late record gives `fail`, never `pass`. |
+| A13: the dump estimate is fitted, and archives have no congestion control | open | Partly fixed (`analyze-accepts-late-dump.md`): of barely accepted thin trunks, 77 of 600 had a late dump before and 6 of 521 after; each run gives `fail`. |
 | A22, B47: a trigger that arrives over 1 s late loses a healthy sensor's record | limit | By reading: only the cut-off sensor knew the event, a ring of any size overwrites samples after some delay, and the record is reported as `trigger_missed`. |
 | A23, B2: records are lost if the simulator's run ends before the spool is copied | fixed | `spooled-record-lost-at-takeover.md`: a spooled sample is on other hosts; samples not yet taken or spooled when the run ends are reported lost, as on one machine. |
 | A33, B55: no third-party COMTRADE reader was run | no bug | python-comtrade 0.3.5 read a complete and a partial record correctly (`comtrade-readers.md`); the Grid Solutions Framework and the standard's text were not tried. |
@@ -96,8 +96,8 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A gateway's copy of `unarchived.bin` outlives a takeover | fixed | By reading: each listing copies or removes it, or names the simulator in `unavailable_sources`, and the new simulator rebuilds its file from the stored triggers. |
 | With retention, a failed archive's index lists deleted records as pending | fixed | `expired-record-returns-as-lost.md`. |
 | An older copy of an index overwrites a newer one | fixed | `late-reply-replaces-newer-index.md`. |
-| A file that needs over 4 s between hosts cannot be downloaded or checked | open | By reading: it takes a link below 2 Mbit/s for a default record, or 48 Mbit/s for the largest, and gives an error or an unchecked copy, never a wrong answer; the manual states it. |
-| Each listing syncs its copy under one mutex | not tried | By reading, it still does when the index has changed, so a busy disk can give status 500, but no wrong answer. |
+| A file that needs over 4 s between hosts cannot be downloaded or checked | fixed | `slow-copy-between-hosts-fails.md`; `peerex records` downloaded a record of 3.84 MB over 2 Mbit/s. |
+| Each listing syncs its copy under one mutex | fixed | By reading only: the status 500 came from the gateway's 5 s timeout, which no longer applies to copies (`slow-copy-between-hosts-fails.md`); a busy disk still delays the list. |
 | A reply is dropped once 64 MiB are queued | fixed | `parallel-downloads-fail-on-healthy-hosts.md`: a gateway copies one record at a time; by reading, parallel listings of very large indices can still time out, and then have `unavailable_sources`. |
 | Raising `retention_count` lists deleted records as lost | fixed | `higher-retention-lists-deleted-records-as-lost.md`. |
 | `peerex records` repeats rows when it pages | fixed | `records-command-repeats-records.md`. |

@@ -310,8 +310,12 @@ std::map<OutcomeKey, RecordCopies> update_record_locations(const CheckResult& ea
   }
   if (current.carried) {
     auto carried = std::make_shared<CarriedEvidence>(*current.carried);
+    const int retention_count = run.get_plant().recorder.retention_count;
+    std::map<NodeId, int> newer_counts;
+    for (const auto& [key, copies] : records) ++newer_counts[key.second];
     for (const auto& [key, copies] : records) {
-      if (copies.archive_mask != 0)
+      const bool is_expired = --newer_counts[key.second] >= retention_count && retention_count > 0;
+      if (copies.archive_mask != 0 && !is_expired)
         carried->record_locations.push_back({key.first, key.second, 0, copies.archive_mask});
     }
     keep_newest(carried->record_locations, kMaxRecordLocationCount);

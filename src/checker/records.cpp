@@ -39,6 +39,8 @@ struct RecordEvidence {
   std::vector<const ArchiveReport*> reports;
   /// The sensor has recorder.retention_count newer complete records, so the archives may delete this one.
   bool is_expired = false;
+  /// When the last of those was first complete.
+  TimeNs expiry_ns = kNever;
 };
 
 class RecordChecker {
@@ -71,6 +73,13 @@ class RecordChecker {
       outcome.end_ns = complete->time_ns;
       outcome.sample_count = kept->row.sample_count;
       check_copies(record, *kept, outcome);
+    } else if (complete != nullptr && find_report(record, [&](const ArchiveReport& report) {
+                                        return is_complete(report) &&
+                                               find_wipe_time(station_.faults, report) > record.expiry_ns;
+                                      }) != nullptr) {
+      outcome.stage = RecordStage::kComplete;
+      outcome.end_ns = complete->time_ns;
+      outcome.sample_count = complete->row.sample_count;
     } else if (complete != nullptr) {
       outcome.stage = RecordStage::kLost;
       outcome.end_ns = record.reports.back()->time_ns;
@@ -444,6 +453,13 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       const int retention_count = station.plant.recorder.retention_count;
       record.is_expired =
           retention_count > 0 && std::distance(cycles.upper_bound(trigger_cycle), cycles.end()) >= retention_count;
+      if (record.is_expired) {
+        const Cycle newer_cycle = *std::next(cycles.upper_bound(trigger_cycle), retention_count - 1);
+        for (const ArchiveReport* const report : reports[{newer_cycle, sensor}]) {
+          if (report->row.stage == RecordStage::kComplete)
+            record.expiry_ns = std::min(record.expiry_ns, report->time_ns);
+        }
+      }
       std::ranges::stable_sort(record.reports, {}, &ArchiveReport::time_ns);
       // An archive cannot tell a record that it never had from one that it deleted after reporting its outcome.
       const auto is_superseded = [](const ArchiveReport* report) {
