@@ -130,6 +130,17 @@ def test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew():
             plant.run_command("down")
 
 
+def test_more_sensors_add_no_record_to_a_trigger_that_expires_at_the_start():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "plant.sensors_per_unit=4", "--speed", 10) as plant:
+        for _ in range(3):
+            plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 1500)
+        plant.run_command("down")
+    with start_plant("--set", "plant.sensors_per_unit=6", "--set", "recorder.retention_count=1",
+                     "--speed", 10) as plant:
+        plant.wait_for_time(5000)
+        assert [record["state"] for record in list_records(plant)] == ["complete"] * 4
+
+
 def store_expiring_records():
     for _ in range(2):
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--speed", 10) as plant:

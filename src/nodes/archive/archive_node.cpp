@@ -173,6 +173,7 @@ class ArchiveNode final : public Node {
 
   /// Expects `key`'s trigger of every sensor in its unit. Returns whether each of them has an outcome or has expired.
   bool expect_unit_records(RecordKey key) {
+    if (has_earlier_trigger_expired(key)) return true;
     bool is_settled = true;
     const std::int64_t sensor_count = get_sensor_count(key);
     // An archive that has an outcome expected all the trigger's records, and an earlier run may have retained only one.
@@ -186,6 +187,22 @@ class ArchiveNode final : public Node {
       is_settled &= record != nullptr ? record->has_synced_outcome() : !catalog_.is_full();
     }
     return is_settled;
+  }
+
+  /// Returns whether `key`'s trigger is of an earlier run, and has expired for every sensor that has records of such a
+  /// run. No entry then says how many sensors it had.
+  [[nodiscard]] bool has_earlier_trigger_expired(RecordKey key) {
+    if (key.trigger_cycle >= first_cycle_) return false;
+    const Catalog::RecordMap& records = catalog_.get_records();
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const bool was_added =
+          key.sensor_index > 0 && records.lower_bound({key.unit, key.sensor_index, 0, kNoCycle}) ==
+                                      records.lower_bound({key.unit, key.sensor_index, 0, first_cycle_});
+      if (was_added) continue;
+      if (catalog_.find_record(key) != nullptr || !is_superseded(records, key, RecordStage::kLost, retention_count_))
+        return false;
+    }
+    return true;
   }
 
   /// Returns whether either archive has an outcome of `key`'s trigger for any sensor.
