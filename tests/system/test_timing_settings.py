@@ -50,13 +50,14 @@ def test_load_rejection_at_time_0_is_no_soft_start():
         assert "Verdict: pass" in plant.run_command("down").stdout
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/stopped-slow-node-replay-differs.md")
-def test_stop_of_a_slow_node_is_replayed():
-    scenario = write_scenario("""plant.unit_count = 1
-        event = [{at_ms = 0, type = "slow", target = "u01.c1", delay_us = 5000}]""")
+# With the last delay, the frames of a step are due at the latch of a later step.
+@pytest.mark.parametrize("delay_us", [5000, 1300, 4900])
+def test_stop_of_a_slow_node_is_replayed(delay_us):
+    scenario = write_scenario(f"""plant.unit_count = 1
+        timing.controller_execution_us = 100
+        event = [{{at_ms = 0, type = "slow", target = "u01.c1", delay_us = {delay_us}}}]""")
     with start_plant(scenario) as plant:
-        for signal_number in [signal.SIGSTOP, signal.SIGCONT]:
+        for signal_number in 3 * [signal.SIGSTOP, signal.SIGCONT]:
             os.kill(read_process_table("plant")["u01.c1"], signal_number)
             plant.wait_for_time(plant.read_status()["plant_ms"] + 500)
         plant.run_command("down")

@@ -13,6 +13,10 @@ struct DeferredFrames {
   bool is_scheduled = true;
   std::vector<FrameEnvelope> envelopes;
   std::vector<std::byte> payloads;
+  /// A slow event has put publish_ns after the step's release instant.
+  bool is_delayed = false;
+  /// The frames were delayed to the instant at which their node was paused, so the pause does not hold them.
+  bool precedes_pause = false;
 };
 
 /// Outputs of steps that have run, but that an event could still drop or delay. Each node's are in step order.

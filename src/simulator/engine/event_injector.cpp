@@ -50,6 +50,21 @@ TimeNs EventInjector::get_event_limit_ns() const {
   return std::min({timeline_.get_next_time_ns(), plant_.end_ns, get_acknowledgement_limit_ns()});
 }
 
+TimeNs EventInjector::get_delayed_output_limit_ns() const {
+  TimeNs limit_ns = kNever;
+  for (const DeferredFrames& frames : deferred_.frames) {
+    if (frames.is_delayed && frames.publish_ns > plant_.nodes[frames.node].timer.get_latch_ns())
+      limit_ns = std::min(limit_ns, frames.publish_ns);
+  }
+  for (const Event* event : timeline_.get_active_events()) {
+    if (event->type != EventType::kSlow) continue;
+    const SimulatedNode& node = plant_.nodes[event->target];
+    if (!node.timer.is_stopped() && node.condition.output_delay_ns > 0)
+      limit_ns = std::min(limit_ns, node.timer.get_release_ns() + node.condition.output_delay_ns);
+  }
+  return limit_ns;
+}
+
 TimeNs EventInjector::get_next_event_time_ns() const {
   return std::min({timeline_.get_next_time_ns(), operators_.get_next_time_ns(), plant_.end_ns});
 }
@@ -122,7 +137,6 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
     executor_.crash_node(id, now_ns, event.disk);
     std::erase_if(deferred_.evidence, is_own);
     std::erase_if(deferred_.frames, is_own);
-    if (node.unit != kNoUnit) plant_.trackers[node.unit].discard_messages(id, now_ns);
     node.client_requests.clear();
     node.manual_trigger = false;
   } else if (previous.is_crashed && !condition.is_crashed) {
@@ -143,6 +157,9 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
   node.inbox.copy_payloads();
   if (!condition.is_running()) {
     node.timer.stop();
+    for (DeferredFrames& frames : deferred_.frames)
+      frames.precedes_pause |=
+          is_own(frames) && previous.is_running() && frames.is_delayed && frames.publish_ns == now_ns;
     // A bridge that is paused between choosing and firing has not armed its gate timer.
     for (StepEvidence& evidence : deferred_.evidence) {
       if (is_own(evidence) && std::exchange(evidence.firing, std::nullopt)) node.is_firing_cancelled = true;

@@ -31,6 +31,10 @@ class EventInjector {
   /// No event starts or ends before the result, which is at most the end of the run.
   [[nodiscard]] TimeNs get_event_limit_ns() const;
 
+  /// Returns the first instant at which a node publishes frames after the latch of a later step that has not run. That
+  /// step may fail because of an outside signal, which holds or drops the frames, so a segment must end there.
+  [[nodiscard]] TimeNs get_delayed_output_limit_ns() const;
+
   /// Returns whether a fault can make a node publish control frames off its schedule, from now_ns until the next event.
   [[nodiscard]] bool is_schedule_disturbed(TimeNs now_ns) const { return now_ns <= irregular_until_ns_; }
   [[nodiscard]] bool has_control_babble() const { return has_control_babble_; }

@@ -104,7 +104,8 @@ class Simulation : SimulationControl {
       injector_.apply_events(plant_.segment_end_ns);
       do {
         injector_.release_evidence();
-      } while (!run_segment(std::min(injector_.get_event_limit_ns(), callback_time_ns)));
+      } while (!run_segment(
+          std::min({injector_.get_event_limit_ns(), injector_.get_delayed_output_limit_ns(), callback_time_ns})));
       balancer_->update_placement();
     }
     injector_.apply_events(plant_.end_ns);
@@ -169,7 +170,8 @@ class Simulation : SimulationControl {
     choose_shortcuts(end_ns);
     plant_.segment_end_ns = end_ns;
     std::erase_if(deferred_.frames, [&](const DeferredFrames& frames) {
-      if (frames.publish_ns >= end_ns || plant_.nodes[frames.node].condition.is_paused) return false;
+      const bool is_held = plant_.nodes[frames.node].condition.is_paused && !frames.precedes_pause;
+      if (frames.publish_ns >= end_ns || is_held) return false;
       StepRunner& runner = node_tasks_[placement_->get_node_workers()[frames.node]].get_runner();
       runner.publish_frames(frames.node, frames.publish_ns, frames.is_scheduled, frames.envelopes, frames.payloads);
       return true;

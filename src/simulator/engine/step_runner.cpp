@@ -121,7 +121,8 @@ void StepRunner::handle_output(const StepRequest& request, const StepOutput& out
                                 publish_ns,
                                 is_scheduled,
                                 {envelopes.begin(), envelopes.end()},
-                                {payloads.begin(), payloads.end()}});
+                                {payloads.begin(), payloads.end()},
+                                publish_ns != release_ns});
   }
 }
 

@@ -119,16 +119,6 @@ void DeliveryTracker::set_disconnected(NodeId node, bool is_disconnected, TimeNs
     active->end_ns = time_ns;
 }
 
-void DeliveryTracker::discard_messages(NodeId node, TimeNs crash_ns) {
-  for (Bucket& bucket : buckets_) {
-    for (Message& message : bucket.messages) {
-      if (first_node_ + message.route.source != node || message.publish_time_ns < crash_ns) continue;
-      message.route.subscriber_count = 0;
-      message.route.subscriber_mask = 0;
-    }
-  }
-}
-
 bool DeliveryTracker::is_disconnected(std::size_t node_offset, TimeNs publish_time_ns) const {
   return std::ranges::any_of(disconnections_, [&](const Disconnection& disconnection) {
     return disconnection.node_offset == node_offset && publish_time_ns >= disconnection.start_ns &&

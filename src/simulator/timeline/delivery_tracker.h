@@ -35,9 +35,6 @@ class alignas(64) DeliveryTracker {
 
   /// The observer's totals omit the messages that a crashed or isolated node of the unit does not send or receive.
   void set_disconnected(NodeId node, bool is_disconnected, TimeNs time_ns);
-  /// Uncounts the messages that `node` was to publish from `crash_ns` on. They exist if a slow node's process is
-  /// killed.
-  void discard_messages(NodeId node, TimeNs crash_ns);
 
   /// Requires a good copy of a packet that add_message() has tagged.
   void add_arrival(const Delivery& delivery, LanId lan) {
