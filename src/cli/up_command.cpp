@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "batch/batch_run.h"
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
 #include "cluster/takeover/run_placement.h"
@@ -81,8 +80,8 @@ class UpCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     Scenario scenario = load_plant_scenario(directory);
-    const bool names_plugin = std::ranges::any_of(overrides_, [](const std::string& assignment) {
-      return get_override_key(assignment).ends_with("regulator.plugin");
+    const bool names_plugin = std::ranges::any_of(scenario.plant.units, [this](const UnitConfig& unit) {
+      return is_plugin_named(overrides_, unit.regulator.plugin);
     });
     if (!uses_stored_scenario(directory) || names_plugin) load_plugins(scenario, overrides_);
     record_plugin_checksums(scenario);

@@ -132,12 +132,12 @@ bool is_plugin_named(const toml::table& table, const std::filesystem::path& path
   });
 }
 
+}  // namespace
+
 bool is_plugin_named(std::span<const std::string> overrides, const std::filesystem::path& path) {
   return std::ranges::any_of(
       overrides, [&](const std::string& assignment) { return is_plugin_named(parse_override(assignment), path); });
 }
-
-}  // namespace
 
 void load_plugins(Scenario& scenario, std::span<const std::string> overrides) {
   for (const UnitConfig& unit : scenario.plant.units) {

@@ -23,6 +23,9 @@ struct PluginLibrary {
 /// The destination of --allow-plugins.
 inline bool are_all_plugins_allowed = false;
 
+/// Returns whether one of the `--set` assignments in `overrides` names the library at `path`.
+[[nodiscard]] bool is_plugin_named(std::span<const std::string> overrides, const std::filesystem::path& path);
+
 /// Loads each unit's regulator.plugin, which runs its code, and then calls record_plugin_checksums(). Call it only for
 /// a scenario from the command line, and before any thread starts. Throws InputError for a library that is unusable,
 /// or that crashes or hangs as it loads. Unless are_all_plugins_allowed, one of `overrides` must name each library.

@@ -60,6 +60,13 @@ def test_run_repeats_without_its_profile_file(station_count):
     assert compute_inprocess_digest("run/replay.toml") == read_report("run")["digest"]
 
 
+def test_empty_profile_file_removes_a_stored_profile():
+    run_peerex("run", "plant_files/scenario.toml", "--output", "run", *INPROCESS)
+    for output_directory, scenario in [("original", "plant_files/scenario.toml"), ("replay", "run/replay.toml")]:
+        run_peerex("run", scenario, "--output", output_directory, "--set", "grid.profile_file=", *INPROCESS)
+    assert read_report("replay")["digest"] == read_report("original")["digest"] != read_report("run")["digest"]
+
+
 def test_hosts_follow_the_profile_as_one_machine_does():
     write_scenario(SCENARIO.replace("grid.csv", "plant_files/grid.csv") + "plant.station_count = 2")
     with start_proxy({"upper": "stations = [1]", "lower": "stations = [2]"}) as proxy:

@@ -406,8 +406,9 @@ def test_recomputation_is_repeated_if_one_of_its_nodes_is_killed():
     assert "; recomputed" in summary and "in one process" not in summary
 
 
-def test_plant_starts_again_with_a_plugin_that_only_an_override_names():
+@pytest.mark.parametrize("assignment", ["regulator.plugin=law.so", 'regulator={plugin="law.so"}'])
+def test_plant_starts_again_with_a_plugin_that_only_an_override_names(assignment):
     build_plugin(EXAMPLE)
     for _ in range(2):
-        with start_plant("--set", "plant.unit_count=1", "--set", "regulator.plugin=law.so") as plant:
+        with start_plant("--set", "plant.unit_count=1", "--set", assignment) as plant:
             assert "acknowledged" in plant.run_command("setpoint", "u01", 1.001).stdout
