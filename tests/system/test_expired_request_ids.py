@@ -67,6 +67,20 @@ def test_undeclared_retry_of_an_evicted_id_of_the_client_keeps_the_newer_setpoin
     assert rows[-1]["result"] != "acknowledged" or rows[-1]["version"] == rows[0]["version"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/retry-of-unknown-replaces-newer-setpoint.md")
+def test_undeclared_retry_at_the_other_gateway_keeps_the_newer_setpoint():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway1", "from=u01.*")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        request = {"value_pu": 1.002, "request_id": "shift-42"}
+        assert plant.send_request(SETPOINT_PATH, request)[0] == 504
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.003}, gateway_index=1)[0] == 200
+        plant.send_request(SETPOINT_PATH, request, gateway_index=1)
+        if plant.send_request(SETPOINT_PATH, gateway_index=1)[1]["value_pu"] != 1.003:
+            pytest.fail("the retry replaced the newer setpoint")
+
+
 def test_retries_after_unknown_do_not_replace_a_newer_setpoint():
     with start_plant(*SMALL_PLANT) as plant:
         plant.inject_fault("isolate", "gateway1", "from=u01.*")
