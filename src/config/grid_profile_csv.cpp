@@ -321,7 +321,11 @@ class ProfileParser {
       // A per-unit quantity has no dimension, which recorders write as a dash or leave empty.
       return matches_name(cell, get_unit(name)) || (get_unit(name) == "pu" && matches_name(cell, ""));
     };
-    return (time_format_ == TimeFormat::kTimestamp || has_unit(time_index_, get_time_name())) &&
+    // Below `timestamp` a row of units can have any description, such as "UTC+1", but a date begins with a digit.
+    const bool has_time_unit = time_format_ == TimeFormat::kTimestamp
+                                   ? get_cell(time_index_).find_first_of("0123456789") != 0
+                                   : has_unit(time_index_, get_time_name());
+    return has_time_unit &&
            std::ranges::all_of(columns_, [&](const Column& column) { return has_unit(column.index, column.name); });
   }
 

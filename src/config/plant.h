@@ -141,6 +141,12 @@ inline constexpr std::int64_t kMaxPlantIdentifier = 1'000'000'000'000'000;
 
 /// The validated description of one station. It holds no events, so nodes may read it.
 struct PlantConfig {
+  struct GlobSource {
+    /// The position of the value among those of all globs, in rising precedence.
+    std::size_t index = 0;
+    std::string glob;
+  };
+
   /// Written into each setpoint store. `peerex up` draws one for each plant directory; 0 accepts any store.
   std::int64_t identifier = 0;
   /// The nodes start with the disks of an earlier run. It is no key, but follows from Scenario::initial_state.
@@ -163,6 +169,8 @@ struct PlantConfig {
   std::map<std::size_t, std::set<std::string>> own_unit_keys;
   /// Likewise for [link] tables by Device::link_name, and for [[switch]] tables by Device::name.
   std::map<std::string, std::set<std::string>> own_network_keys;
+  /// For a unit's or link's name and one of its own keys, the glob that has set the value, if any.
+  std::map<std::string, std::map<std::string, GlobSource>> glob_sources;
 
   /// The keys of [plant].
   template <typename Visitor>

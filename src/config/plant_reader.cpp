@@ -15,14 +15,28 @@ std::string_view get_reference_plant_text();
 
 namespace {
 
-/// Calls visit(table, targets) with the targets that the name of each sub-table of `parent` matches.
+using OptionalGlob = std::optional<PlantConfig::GlobSource>;
+
+void set_glob_sources(const std::string& name, std::span<const std::string> keys, const OptionalGlob& source,
+                      PlantConfig& plant) {
+  for (const std::string& key : keys) {
+    if (source) {
+      plant.glob_sources[name][key] = *source;
+    } else {
+      plant.glob_sources[name].erase(key);
+    }
+  }
+}
+
+/// Calls visit(table, targets, source) with the targets that the name of each sub-table of `parent` matches.
 /// The values of globs come first, each at the position of its own definition, so that an exact name overrides them.
 template <typename Function>
 void visit_named_tables(TableReader parent, NameTable names, const Function& visit) {
+  std::size_t visit_count = 0;
   const auto apply_table = [&](const std::string& pattern, const TableReader& table) {
     const auto targets = names.match_pattern(pattern);
     if (!targets) parent.reject(pattern, targets.error());
-    visit(table, *targets);
+    visit(table, *targets, is_glob(pattern) ? OptionalGlob({visit_count++, pattern}) : std::nullopt);
   };
   std::vector<std::string> patterns = parent.get_keys();
   const auto first_name = std::stable_partition(patterns.begin(), patterns.end(), is_glob);
@@ -33,12 +47,13 @@ void visit_named_tables(TableReader parent, NameTable names, const Function& vis
   for (const std::string& name : std::span(first_name, patterns.end())) apply_table(name, parent.get_table(name));
 }
 
-/// Calls apply(table, target) for each target of visit_named_tables().
+/// Calls apply(table, target, source) for each target of visit_named_tables().
 template <typename Function>
 void apply_named_tables(TableReader parent, NameTable names, const Function& apply) {
-  visit_named_tables(std::move(parent), std::move(names), [&](const TableReader& table, const auto& targets) {
-    for (const Target target : targets) apply(table, target);
-  });
+  visit_named_tables(std::move(parent), std::move(names),
+                     [&](const TableReader& table, const auto& targets, const OptionalGlob& source) {
+                       for (const Target target : targets) apply(table, target, source);
+                     });
 }
 
 /// `tables` holds the plant-wide sections under the unit's own.
@@ -59,12 +74,13 @@ void read_unit_levels(TableReader& root, PlantConfig& plant) {
   if (!root.contains("unit")) return;
   Layout larger_layout = plant.layout;
   ++larger_layout.unit_count;
-  const auto add_table = [&](TableReader table, const auto& units) {
+  const auto add_table = [&](TableReader table, const auto& units, const OptionalGlob& source) {
     const std::vector<std::string> keys = table.list_dotted_keys();
     const bool is_plant_wide = std::ssize(units) == larger_layout.unit_count;
     if (is_plant_wide) visit_unit_sections(plant.common_unit, table);
     for (const Target unit : units) {
       if (unit.index == plant.layout.unit_count) continue;
+      set_glob_sources(get_unit_name(unit.index), keys, is_plant_wide ? std::nullopt : source, plant);
       if (is_plant_wide) {
         for (const std::string& key : keys) plant.own_unit_keys[unit.index].erase(key);
       } else {
@@ -81,11 +97,12 @@ std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {
 
   std::vector units(layout.unit_count, common);
   std::vector unit_tables(layout.unit_count, root);
-  apply_named_tables(root.get_table("unit"), NameTable::list_units(layout), [&](TableReader table, Target unit) {
-    visit_unit_sections(units[unit.index], table);
-    table.reject_unknown_keys();
-    unit_tables[unit.index].add_overrides(table);
-  });
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(layout),
+                     [&](TableReader table, Target unit, const OptionalGlob&) {
+                       visit_unit_sections(units[unit.index], table);
+                       table.reject_unknown_keys();
+                       unit_tables[unit.index].add_overrides(table);
+                     });
   for (int unit = 0; unit < layout.unit_count; ++unit) check_unit(unit_tables[unit], units[unit], unit);
   const auto has_rating = [](const UnitConfig& unit) { return unit.generator.rating_mva > 0; };
   const auto rated = std::ranges::find_if(units, has_rating) - units.begin();
@@ -193,10 +210,11 @@ PlantConfig read_plant(TableReader& root) {
   read_unit_levels(root, plant);
   plant.topology = read_topology(root, plant);
   apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
-                     [&](TableReader table, Target link) {
+                     [&](TableReader table, Target link, const OptionalGlob& source) {
                        Device& device = plant.topology[link.lan].devices[link.index];
                        visit_link_fields(device, table);
                        add_own_network_keys(table, device.link_name, plant);
+                       set_glob_sources(device.link_name, TableReader(table).list_dotted_keys(), source, plant);
                        table.reject_unknown_keys();
                      });
   return plant;

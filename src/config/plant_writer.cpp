@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "config/plant_file.h"
@@ -46,20 +48,51 @@ const UnitConfig& find_most_frequent_unit(const std::vector<UnitConfig>& units) 
   return units[most_frequent - texts.begin()];
 }
 
+/// Collects the values that globs have set. Under exact names they would override a glob in --set.
+class GlobWriter {
+ public:
+  /// Returns `table`, which is that of the unit or link `name`, without the values that are written under a glob.
+  TableWriter extract_values(TableWriter table, const PlantConfig& plant, const std::string& name) {
+    const auto sources = plant.glob_sources.find(name);
+    if (sources == plant.glob_sources.end()) return table;
+    TableWriter values = table;
+    for (const auto& [key, source] : sources->second) {
+      const std::string value = values.remove_key(key);
+      if (value.empty()) continue;
+      const std::string line = fmt::format("{}.{} = {}\n", format_toml_string(source.glob), key, value);
+      // The program may have changed one target's value since it read the glob.
+      if (lines_.try_emplace(source.index, line).first->second == line) table.remove_key(key);
+    }
+    return table;
+  }
+
+  [[nodiscard]] std::string format_table(std::string_view path) const {
+    std::string text = lines_.empty() ? "" : fmt::format("\n[{}]\n", path);
+    for (const auto& [index, line] : lines_) text += line;
+    return text;
+  }
+
+ private:
+  std::map<std::size_t, std::string> lines_;
+};
+
 /// A unit's own keys stay in its table, so that --set has the same effect as on the input. If the input has no such
 /// table, the most frequent configuration becomes the plant-wide sections.
 std::string format_units(const PlantConfig& plant, const UnitConfig& reference) {
   const TableWriter common =
       write_unit(plant.own_unit_keys.empty() ? find_most_frequent_unit(plant.units) : plant.common_unit);
-  std::string text = format_difference(common, write_unit(reference));
+  GlobWriter globs;
+  std::string text;
   for (std::size_t unit = 0; unit < plant.units.size(); ++unit) {
     TableWriter inherited = common;
     if (const auto entry = plant.own_unit_keys.find(unit); entry != plant.own_unit_keys.end()) {
       for (const std::string& key : entry->second) inherited.remove_key(key);
     }
-    text += format_difference(write_unit(plant.units[unit]), inherited, "unit." + get_unit_name(unit));
+    const std::string name = get_unit_name(unit);
+    text +=
+        format_difference(globs.extract_values(write_unit(plant.units[unit]), plant, name), inherited, "unit." + name);
   }
-  return text;
+  return format_difference(common, write_unit(reference)) + globs.format_table("unit") + text;
 }
 
 /// Removes the keys that the input has set for the link or switch `name`, so that they are written whatever their
@@ -88,6 +121,8 @@ std::string format_topology(const PlantConfig& plant) {
 
   const Topology default_topology =
       is_custom ? build_topology(switches, plant.layout).value() : generate_topology(kind, plant.layout, plant.network);
+  GlobWriter globs;
+  std::string link_text;
   for (LanId lan = 0; lan < kLanCount; ++lan) {
     const std::vector<Device>& devices = plant.topology[lan].devices;
     for (std::size_t index = 0; index < devices.size(); ++index) {
@@ -96,12 +131,12 @@ std::string format_topology(const PlantConfig& plant) {
       if (device.delay_ns == default_device.delay_ns && device.rate_mbit_s == default_device.rate_mbit_s &&
           !plant.own_network_keys.contains(device.link_name))
         continue;
-      text += format_difference(write_link(device),
-                                select_inherited_keys(write_link(default_device), plant, device.link_name),
-                                "link." + format_toml_string(device.link_name));
+      link_text += format_difference(globs.extract_values(write_link(device), plant, device.link_name),
+                                     select_inherited_keys(write_link(default_device), plant, device.link_name),
+                                     "link." + format_toml_string(device.link_name));
     }
   }
-  return text;
+  return text + globs.format_table("link") + link_text;
 }
 
 }  // namespace

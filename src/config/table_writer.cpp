@@ -42,16 +42,19 @@ TableWriter& TableWriter::add_table(std::string_view key) {
   return tables_.back();
 }
 
-void TableWriter::remove_key(std::string_view dotted_key) {
+std::string TableWriter::remove_key(std::string_view dotted_key) {
   const std::size_t dot_index = dotted_key.find('.');
   if (dot_index == std::string_view::npos) {
-    std::erase_if(assignments_, [prefix = fmt::format("{} = ", dotted_key)](const std::string& text) {
-      return text.starts_with(prefix);
-    });
-    return;
+    const std::string prefix = fmt::format("{} = ", dotted_key);
+    const auto assignment =
+        std::ranges::find_if(assignments_, [&](const std::string& text) { return text.starts_with(prefix); });
+    if (assignment == assignments_.end()) return "";
+    std::string value = assignment->substr(prefix.size());
+    assignments_.erase(assignment);
+    return value;
   }
   const auto table = std::ranges::find(tables_, dotted_key.substr(0, dot_index), &TableWriter::key_);
-  if (table != tables_.end()) table->remove_key(dotted_key.substr(dot_index + 1));
+  return table == tables_.end() ? "" : table->remove_key(dotted_key.substr(dot_index + 1));
 }
 
 void TableWriter::remove_defaults(const TableWriter& defaults) {

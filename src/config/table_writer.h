@@ -57,7 +57,8 @@ class TableWriter {
   void add_value(std::string_view key, std::string_view toml_value);
   /// The reference is valid until the next call.
   TableWriter& add_table(std::string_view key);
-  void remove_key(std::string_view dotted_key);
+  /// Returns the value that the key had, or an empty string.
+  std::string remove_key(std::string_view dotted_key);
   /// Removes, recursively, each key that has the same value in `defaults`.
   void remove_defaults(const TableWriter& defaults);
 

@@ -33,6 +33,12 @@ TEST(ProfileCsv, SpellingsOfOneFileGiveOneProfile) {
   }
 }
 
+TEST(ProfileCsv, KeepsLeadingRowsWithATimestampAndNoVoltage) {
+  EXPECT_EQ(normalise_csv("timestamp,voltage_pu,power_mw\nUTC+1,-,MW\n2026-03-01 10:00:00,,5\n2026-03-01 10:00:10,1,5\n"
+                          "2026-03-01 10:00:12,1.01,5\n"),
+            normalise_csv("time_ms,voltage_pu\n0,1\n10000,1\n12000,1.01\n"));
+}
+
 TEST(ProfileCsv, RefusesAmbiguousInputWithItsLine) {
   for (const auto& [text, expected_message] : std::initializer_list<std::pair<std::string, const char*>>{
            {"", "x.csv:1: none of the first 100 lines is a header"},
