@@ -61,7 +61,7 @@ class GlobWriter {
       if (value.empty()) continue;
       const std::string line = fmt::format("{}.{} = {}\n", format_toml_string(source.glob), key, value);
       // The program may have changed one target's value since it read the glob.
-      if (lines_.try_emplace(source.index, line).first->second == line) table.remove_key(key);
+      if (lines_.try_emplace({key, source.index}, line).first->second == line) table.remove_key(key);
     }
     return table;
   }
@@ -73,7 +73,8 @@ class GlobWriter {
   }
 
  private:
-  std::map<std::size_t, std::string> lines_;
+  /// By key and GlobSource::index, since the order matters only among the values of one key.
+  std::map<std::pair<std::string, std::size_t>, std::string> lines_;
 };
 
 /// A unit's own keys stay in its table, so that --set has the same effect as on the input. If the input has no such

@@ -193,14 +193,14 @@ def test_glob_of_some_units_is_not_stored_as_plant_wide():
 
 @pytest.mark.parametrize("assignment", [
     'unit."u0[1-3]".generator.setpoint_pu=0.99', 'unit."*".generator.setpoint_pu=0.99',
-    'unit.u02.generator.setpoint_pu=0.99', 'link."?.u01.c*".rate_mbit_s=10', 'link."*".delay_us=2'])
+    'unit.u02.generator.setpoint_pu=0.99', 'link."u01.c*/?".rate_mbit_s=10', 'link."*".delay_us=2'])
 def test_override_has_the_same_effect_on_stored_globs(assignment):
     source = write_scenario("""plant.unit_count = 5
         unit.u01.generator.setpoint_pu = 1.03
         unit."u0[1-3]".generator = {setpoint_pu = 1.01, active_power_pu = 0.5}
         unit."u0[34]".generator.setpoint_pu = 1.02
-        link."?.u01.c*" = {rate_mbit_s = 200, delay_us = 1}
-        link."a.u01.c1".rate_mbit_s = 300""")
+        link."u01.c*/?" = {rate_mbit_s = 200, delay_us = 1}
+        link."u01.c1/a".rate_mbit_s = 300""")
     stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
     assert run_peerex("show", stored).stdout == run_peerex("show", source).stdout
     results = [run_peerex("show", path, "--set", assignment).stdout for path in (source, stored)]
