@@ -218,7 +218,7 @@ void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
   // The repetitions of an event share a key, and only the first must start.
   const auto get_key = [&](const Event& event) {
     Event repetition = event;
-    repetition.start_ns = repetition.duration_ns = 0;
+    repetition.start_ns = 0;
     return std::tuple(std::string_view(event.after_acknowledgement), event.type,
                       format_event(repetition, station.plant));
   };

@@ -82,6 +82,12 @@ def test_trigger_in_a_pause_of_the_whole_unit_is_recorded_or_reported(pause_ms, 
     assert read_report("run")["promises"]["records"]["verdict"] == verdict
 
 
+def test_conditional_event_does_not_stand_for_a_longer_one():
+    events = [f'{{at_ms = {at_ms}, duration_ms = {duration_ms}, type = "grid_voltage", value_pu = 1.001, '
+              'after_acknowledgement = "raise"}' for at_ms, duration_ms in [(0, 10), (1450, 500)]]
+    assert "an event never started" in run_unit(1500, "", [RAISE_EVENT.format(1.005), *events], 3)
+
+
 def test_conditional_event_does_not_stand_for_another_of_its_type():
     events = [f'{{at_ms = {at_ms}, type = "grid_voltage", value_pu = {value_pu}, after_acknowledgement = "raise"}}'
               for at_ms, value_pu in [(0, 1.001), (1450, 0.2)]]
