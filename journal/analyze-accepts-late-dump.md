@@ -1,19 +1,24 @@
 # `analyze` accepted plants whose dump is late
 
-**Found by** a model that tried the admitted limits.
+**Found by** a model that tried the admitted limits, and the last cause by the model that fixed it.
 
 **Symptom.** Of 600 random plants with the thinnest trunk that `analyze` accepts, most with long records, small queues and distant archives,
-77 failed `records`.
+77 failed `records`. With only the first fix below, 6 of 521 did.
 
-**Cause.** An overloaded port drops chunks, and each drop stalls a window for the retransmission timeout. The estimate omitted that the
-links' round trip lengthens that timeout.
+| Cause | Fix |
+|---|---|
+| A dropped chunk stalls a window for the retransmission timeout, which the links' round trip lengthens | An overloaded port's rate is divided by the factor by which the timeout grows |
+| A port at just under 100% of its spare rate counted as idle. Offers and sporadic traffic overloaded it, its queue filled, and repetitions displaced new chunks | Offers count, and a port is overloaded above 95%, or if one burst waits for a timeout |
+| A small queue was taken to admit its capacity in every cycle. But slow sensors all send in the same cycle, and then none for several | The queue admits its capacity once for each burst |
+| If only the units behind a slow port trigger, they get the whole `dump_rate_mbit_s` and a shorter limit | Each port is estimated for that dump too |
 
-**Fix.** The estimate divides an overloaded port's rate by the factor by which the timeout grows. Below one cycle of round trip nothing changes.
+**Result.** Random plants of up to 14 units, with some links at the lowest accepted rate, queues from 2 KiB, pre-triggers up to 20 s and
+distant archives: 5 of 600 failed before the last three fixes, and 0 of 2,400 after them. In 800 of those the dump decided the rate by construction.
+The result is still an estimate with fitted constants, and no proof.
 
-**Cost.** With distant archives, `analyze` can refuse an overloaded link that would just work.
+**Rejected.** Refusing every overloaded port would refuse the walkthrough's plant, which passes. Congestion control was not tried.
 
-**Open.** The estimate is still no bound. With the fix, 6 of 521 such plants failed. Four of them had under 2.5 Mbit/s to spare on the
-trunk, and the other two, with queues of at most 4 KiB, were 6% and 23% late. Each run gives `fail`. Congestion control was not tried.
+**Cost.** `analyze` can refuse a slow link that would work. The reference plant's lowest accepted trunk stays 450 Mbit/s, but it now refuses
+one of 350 with a `dump_rate_mbit_s` of 50.
 
-**Tests.** In `tests/system/test_network_capacity.py`, `test_late_dump_through_an_overloaded_trunk_to_distant_archives_is_refused` failed
-without the fix. The test after it is expected to fail.
+**Tests.** The four `test_late_dump_*` tests in `tests/system/test_network_capacity.py` failed without their fixes.

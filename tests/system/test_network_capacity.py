@@ -181,8 +181,6 @@ def test_late_dump_through_an_overloaded_trunk_to_distant_archives_is_refused():
         link."?.hall/up".rate_mbit_s = 32.743""")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=False, reason="the dump's estimate is no bound for an overloaded port")
 def test_late_dump_through_an_overloaded_trunk_with_under_1_mbit_s_to_spare_is_refused():
     check_dump_if_accepted("""
         duration_ms = 11137
@@ -207,3 +205,23 @@ def test_late_dump_through_an_overloaded_trunk_with_under_1_mbit_s_to_spare_is_r
         recorder.post_trigger_ms = 367
         recorder.dump_rate_mbit_s = 11
         link."?.hall/up".rate_mbit_s = 26.207""")
+
+
+def test_late_dump_through_a_queue_of_one_chunk_is_refused():
+    check_dump_if_accepted("""
+        duration_ms = 25000
+        event = [{at_ms = 4200, type = "trigger_record", target = "u*"}]
+        plant = {unit_count = 1, sensors_per_unit = 8, archive_count = 1}
+        network.queue_capacity_bytes = 2310
+        recorder = {pre_trigger_ms = 4000, post_trigger_ms = 100, dump_rate_mbit_s = 10}
+        link."?.hall/up".rate_mbit_s = 100""")
+
+
+def test_late_dump_of_only_the_unit_behind_a_slow_uplink_is_refused():
+    check_dump_if_accepted("""
+        duration_ms = 12000
+        event = [{at_ms = 4200, type = "trigger_record", target = "u01"}]
+        plant.unit_count = 6
+        network.preemption = true
+        recorder = {pre_trigger_ms = 4000, post_trigger_ms = 100, dump_rate_mbit_s = 30}
+        link."?.u01/up".rate_mbit_s = 20""")

@@ -31,6 +31,8 @@ constexpr double kDumpOverheadCycles = 500;
 /// A dropped chunk stalls its window. This fraction of the time is added for each multiple of its spare rate that a
 /// port is offered.
 constexpr double kOverloadPenalty = 0.02;
+/// Above this fraction of its spare rate, a port does not drain the backlog that sporadic traffic leaves.
+constexpr double kMaxStableUtilisation = 0.95;
 
 class BackgroundEstimator {
  public:
@@ -65,6 +67,15 @@ class BackgroundEstimator {
     return static_cast<double>(std::max(kMinCreditRoundSteps, std::int64_t{get_sensor_count()} / kMaxCreditsPerStep));
   }
   [[nodiscard]] int get_sensor_count() const { return plant_.layout.unit_count * plant_.layout.sensors_per_unit; }
+  /// Returns the least number of units whose sensors send chunks through the port.
+  [[nodiscard]] int get_unit_count(PortId port) const {
+    return static_cast<int>(std::ceil(get_flow_count(port, Topic::kRecordChunk) / plant_.layout.sensors_per_unit));
+  }
+  /// Returns the rate of the sensors' offers, which no credit limits.
+  [[nodiscard]] double get_offer_mbit_s(PortId port) const {
+    return 8 * get_flow_count(port, Topic::kRecordChunk) * get_frame_bytes(sizeof(RecordChunk)) /
+           (kOfferIntervalSteps * cycle_us_);
+  }
 
   /// Returns the rate that the periodic traffic of the higher classes leaves. Only records compete with the dump's
   /// triggers and credits.
@@ -161,35 +172,44 @@ class BackgroundEstimator {
     return {path.total_us, limit_cycles * cycle_us_, path.port, get_spare_rate_mbit_s(path.port, traffic_class)};
   }
 
-  /// Returns the rate at which new chunks cross a port that the sensors offer offered_mbit_s. `path_delay_us`
+  /// Returns the rate at which new chunks cross a port if each sensor sends at sensor_rate_mbit_s. `path_delay_us`
   /// is the fixed delay from a sensor to an archive.
-  [[nodiscard]] double get_goodput_mbit_s(PortId port, double offered_mbit_s, double chunk_bytes,
+  [[nodiscard]] double get_goodput_mbit_s(PortId port, double sensor_rate_mbit_s, double chunk_bytes,
                                           double path_delay_us) const {
-    // The sensors of a unit send at the same instant, and without the stagger all do. A queue drops the excess.
-    const double burst_count =
-        plant_.timing.stagger ? std::ceil(get_flow_count(port, Topic::kRecordChunk) / plant_.layout.sensors_per_unit)
-                              : 1;
-    const double queue_bits = 8 * chunk_bytes * std::floor(plant_.network.queue_capacity_bytes / chunk_bytes);
-    const double rate_mbit_s =
-        std::min(get_spare_rate_mbit_s(port, TrafficClass::kRecord), burst_count * queue_bits / cycle_us_);
-    if (offered_mbit_s <= rate_mbit_s || rate_mbit_s == 0) return rate_mbit_s;
+    const double sensor_count = get_flow_count(port, Topic::kRecordChunk);
+    const double offered_mbit_s = sensor_count * sensor_rate_mbit_s;
+    const double spare_rate_mbit_s = get_spare_rate_mbit_s(port, TrafficClass::kRecord);
+    const double chunk_bits = 8 * chunk_bytes;
+    const double queue_bits = chunk_bits * std::floor(plant_.network.queue_capacity_bytes / chunk_bytes);
+    // Equal rates make all sensors send in the same cycle: those of a unit at one instant, and without the stagger all
+    // of them. A queue drops the excess, and a dropped chunk has used its share of the sensor's rate.
+    const double sensor_burst_bits = chunk_bits * std::ceil(sensor_rate_mbit_s / (chunk_bits / cycle_us_));
+    const double burst_count = plant_.timing.stagger ? get_unit_count(port) : 1;
+    const double admitted_bits =
+        queue_bits + (burst_count - 1) * std::min(queue_bits, spare_rate_mbit_s * cycle_us_ / plant_.layout.unit_count);
+    const double rate_mbit_s = std::min(spare_rate_mbit_s, sensor_rate_mbit_s * admitted_bits / sensor_burst_bits);
+    if (rate_mbit_s == 0) return 0;
 
-    // The queue of an overloaded port is full. A sensor repeats a chunk for each retransmission timeout that it
-    // waits there, and the repetitions displace new chunks.
+    // A sensor repeats a chunk for each retransmission timeout that it waits in the queue, and the repetitions
+    // displace new chunks.
     const auto count_repetitions = [&](double backlog_bits) {
-      const double round_trip_us = backlog_bits / rate_mbit_s + 2 * plant_.timing.background_poll_us;
+      const double round_trip_us = backlog_bits / spare_rate_mbit_s + 2 * plant_.timing.background_poll_us;
       return std::max((round_trip_us / cycle_us_ + kCreditTurnaroundCycles) / kRetransmissionTimeoutSteps - 1, 0.0);
     };
-    // The windows limit the backlog only while no chunk is repeated.
-    const double window_bits = 8 * chunk_bytes * kWindowChunkCount * get_flow_count(port, Topic::kRecordChunk);
+    if (offered_mbit_s <= std::min(rate_mbit_s, kMaxStableUtilisation * spare_rate_mbit_s - get_offer_mbit_s(port)) &&
+        count_repetitions(sensor_count * sensor_burst_bits) == 0) {
+      return rate_mbit_s;
+    }
+    // The port is overloaded. The windows limit its backlog only while no chunk is repeated.
+    const double window_bits = chunk_bits * kWindowChunkCount * sensor_count;
     const double repetition_count = count_repetitions(window_bits) > 0 ? count_repetitions(queue_bits) : 0;
     // If chunks also expire, the repetitions can take the whole rate.
-    if (repetition_count > 0 && queue_bits / rate_mbit_s > 1000 * plant_.network.max_queue_time_ms) return 0;
+    if (repetition_count > 0 && queue_bits / spare_rate_mbit_s > 1000 * plant_.network.max_queue_time_ms) return 0;
     // An archive that falls behind also fetches the records from the other one.
     const double source_count = get_flow_count(port, Topic::kArchiveRepair) > 0 ? 2 : 1;
     // A dropped chunk stalls its window for the retransmission timeout, which the links' round trip lengthens.
     const double timeout_factor = 1 + std::floor(2 * path_delay_us / cycle_us_) / kRetransmissionTimeoutSteps;
-    return rate_mbit_s / source_count / timeout_factor / (1 + repetition_count) /
+    return std::min(rate_mbit_s, offered_mbit_s) / source_count / timeout_factor / (1 + repetition_count) /
            (1 + kOverloadPenalty * offered_mbit_s / rate_mbit_s);
   }
 
@@ -212,22 +232,35 @@ class BackgroundEstimator {
         std::min(chunk_mbit_s * std::min<double>(kMaxSensorChunksPerCycle, window_chunks_per_cycle),
                  dump_rate_mbit_s / get_sensor_count());
 
-    BackgroundEstimate estimate{.time_us = record_bits / sensor_rate_mbit_s, .spare_rate_mbit_s = sensor_rate_mbit_s};
-    for (const PortId port : map_.ordered_ports) {
-      const double sensor_count = get_flow_count(port, Topic::kRecordChunk);
-      if (sensor_count == 0) continue;
-      const double offered_mbit_s = std::min(sensor_count * chunk_mbit_s * kMaxSensorChunksPerCycle,
-                                             dump_rate_mbit_s * sensor_count / get_sensor_count());
-      const double goodput_mbit_s = get_goodput_mbit_s(port, offered_mbit_s, chunk_bytes, longest_path.total_us);
-      const double time_us = goodput_mbit_s > 0 ? sensor_count * record_bits / goodput_mbit_s : kUnbounded;
-      if (time_us <= estimate.time_us) continue;
-      estimate = {
-          .time_us = time_us, .port = port, .spare_rate_mbit_s = get_spare_rate_mbit_s(port, TrafficClass::kRecord)};
-    }
     const double post_trigger_us = 1000.0 * recorder.post_trigger_ms;
-    estimate.time_us = std::max(estimate.time_us, post_trigger_us) + kDumpOverheadCycles * cycle_us_;
-    estimate.limit_us = post_trigger_us + to_us(compute_record_time_limit_ns(plant_, 1, plant_.layout.unit_count));
-    return estimate;
+    const auto complete_estimate = [&](BackgroundEstimate estimate, int unit_count) {
+      estimate.time_us = std::max(estimate.time_us, post_trigger_us) + kDumpOverheadCycles * cycle_us_;
+      estimate.limit_us = post_trigger_us + to_us(compute_record_time_limit_ns(plant_, 1, unit_count));
+      return estimate;
+    };
+    const auto estimate_port = [&](PortId port, int unit_count) -> BackgroundEstimate {
+      const double share_mbit_s = std::min(chunk_mbit_s * kMaxSensorChunksPerCycle,
+                                           dump_rate_mbit_s / (unit_count * plant_.layout.sensors_per_unit));
+      const double goodput_mbit_s = get_goodput_mbit_s(port, share_mbit_s, chunk_bytes, longest_path.total_us);
+      const double total_bits = get_flow_count(port, Topic::kRecordChunk) * record_bits;
+      return {.time_us = goodput_mbit_s > 0 ? total_bits / goodput_mbit_s : kUnbounded,
+              .port = port,
+              .spare_rate_mbit_s = get_spare_rate_mbit_s(port, TrafficClass::kRecord)};
+    };
+
+    BackgroundEstimate estimate{.time_us = record_bits / sensor_rate_mbit_s, .spare_rate_mbit_s = sensor_rate_mbit_s};
+    std::optional<BackgroundEstimate> late_subset_estimate;
+    for (const PortId port : map_.ordered_ports) {
+      if (get_flow_count(port, Topic::kRecordChunk) == 0) continue;
+      const BackgroundEstimate port_estimate = estimate_port(port, plant_.layout.unit_count);
+      if (port_estimate.time_us > estimate.time_us) estimate = port_estimate;
+      // If only the units behind the port trigger, they share all of dump_rate_mbit_s and have a shorter limit.
+      const int unit_count = get_unit_count(port);
+      const BackgroundEstimate subset_estimate = complete_estimate(estimate_port(port, unit_count), unit_count);
+      if (!subset_estimate.is_within_limit()) late_subset_estimate = subset_estimate;
+    }
+    estimate = complete_estimate(estimate, plant_.layout.unit_count);
+    return estimate.is_within_limit() ? late_subset_estimate.value_or(estimate) : estimate;
   }
 
   const PlantConfig& plant_;
