@@ -141,6 +141,20 @@ def test_more_sensors_add_no_record_to_a_trigger_that_expires_at_the_start():
         assert [record["state"] for record in list_records(plant)] == ["complete"] * 4
 
 
+@pytest.mark.parametrize("archive", ["archive1", "archive2"])
+def test_more_sensors_add_no_record_to_a_stored_trigger_while_an_archive_is_down(archive):
+    with start_plant(*SMALL_PLANT, "--set", "recorder.post_trigger_ms=60000", "--speed", 10) as plant:
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
+    # No sensor announces the trigger, so only the archive's outcomes can withdraw the rows of the added sensors.
+    scenario = write_scenario(f"event = [{{at_ms = 0, type = 'crash', target = '{archive}'}}]")
+    for path in Path("plant/nodes").glob("u02.s?/spool*.bin"):
+        path.unlink()
+    with start_plant(scenario, *SMALL_PLANT, *SHORT_RECORDS, "--set", "plant.sensors_per_unit=8",
+                     "--speed", 10) as plant:
+        plant.wait_for_time(3000)
+        assert [record["reason"] for record in list_records(plant)] == ["source_restarted"] * 6
+
+
 def store_expiring_records():
     for _ in range(2):
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=1", "--speed", 10) as plant:
@@ -280,6 +294,41 @@ def test_records_of_a_removed_unit_or_sensor_are_repaired(override):
             assert list_records(plant) == records
         assert plant.fetch_json("alarms")["active"] == []
         plant.run_command("down")
+
+
+@pytest.mark.parametrize("archives, reason", [("archive?", "disk_error"), ("archive1", "")])
+def test_damaged_record_of_a_removed_unit_gets_an_outcome_that_ends_the_alarm(archives, reason):
+    records, _ = store_records()
+    for path in Path("plant/nodes").glob(f"{archives}/records/{records[0]['name']}.dat"):
+        path.unlink()
+    # archive1 ends the record before it learns whether archive2 has a copy.
+    scenario = write_scenario("event = [{at_ms = 0, type = 'isolate', target = 'archive2', duration_ms = 1000}]")
+    with start_plant(scenario, "--set", "plant.unit_count=1", "--speed", 10) as plant:
+        plant.wait_for_time(3000)
+        assert [record["reason"] for record in list_records(plant)] == [reason] + [""] * 5
+        assert plant.fetch_json("alarms")["active"] == []
+    assert len(read_stored_files()) == (10 if reason else 12)
+
+
+@pytest.mark.parametrize("old_retention_count, new_retention_count, lost_count", [(1, 0, 0), (1, 1, 0), (2, 0, 2)])
+def test_pending_record_of_a_removed_sensor_is_lost_unless_it_expired(old_retention_count, new_retention_count,
+                                                                      lost_count):
+    # archive2 keeps the pending entries of the first trigger. If it is to be lost, the sensors restart during it.
+    events = ["{at_ms = 500, type = 'trigger_record', target = 'u01', repeat_count = 2, repeat_interval_ms = 600}",
+              "{at_ms = 700, type = 'crash', target = 'archive2'}"]
+    events += ["{at_ms = 750, type = 'crash', target = 'u01.s[56]', duration_ms = 20}"] if lost_count else []
+    scenario = write_scenario(f"""
+        plant.unit_count = 1
+        recorder = {{pre_trigger_ms = 50, post_trigger_ms = 400, retention_count = {old_retention_count}}}
+        event = [{", ".join(events)}]""")
+    with start_plant(scenario, "--speed", 10) as plant:
+        plant.wait_for_time(2500)
+    scenario = write_scenario(f"""
+        plant = {{unit_count = 1, sensors_per_unit = 4}}
+        recorder.retention_count = {new_retention_count}""")
+    with start_plant(scenario, "--speed", 10) as plant:
+        plant.wait_for_time(3000)
+        assert sum(record["state"] != "complete" for record in list_records(plant)) == lost_count
 
 
 def test_down_counts_records_as_lost_that_are_wiped_after_their_history_was_deleted():

@@ -35,7 +35,7 @@ struct CatalogRecord {
   bool is_offered_whole = false;
   /// The data file gives read errors, so the other archive's copy is to replace it.
   bool is_unreadable = false;
-  /// This incarnation has discarded the complete record because of its data file.
+  /// This incarnation has discarded the complete record, or any record of a removed sensor, because of its data file.
   bool was_damaged = false;
   /// The outcome is not reported until the configuration file has been written again.
   bool is_config_missing = false;

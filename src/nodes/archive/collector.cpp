@@ -83,7 +83,9 @@ std::optional<Collector::Source> Collector::choose_source(const CatalogRecord& r
   const bool is_pending = record.entry.stage == RecordStage::kTriggered;
   const bool can_sensor_improve = is_pending || (record.entry.is_final == 0 && !record.is_sensor_unreachable);
   if (can_sensor_improve && is_valid(record.entry.key, layout_)) return Source::kSensor;
-  return can_peer_improve ? std::optional(Source::kPeer) : std::nullopt;
+  if (can_peer_improve) return Source::kPeer;
+  // A removed sensor gets no transfer: open_first_transfer() ends its record.
+  return is_pending && record.was_damaged ? std::optional(Source::kSensor) : std::nullopt;
 }
 
 void Collector::schedule_record(const CatalogRecord& record) {
@@ -210,7 +212,11 @@ void Collector::open_next_transfer(Channel& channel, RecordQueues& queues, Sourc
 void Collector::open_first_transfer(Channel& channel, std::set<RecordKey>& queue, Source source) {
   while (!channel.transfer && !queue.empty()) {
     CatalogRecord* record = catalog_.find_record(queue.extract(queue.begin()).value());
-    if (record != nullptr && choose_source(*record) == source) open_transfer(channel, *record, source);
+    if (record == nullptr || choose_source(*record) != source) continue;
+    if (source == Source::kPeer || is_valid(record->entry.key, layout_)) return open_transfer(channel, *record, source);
+    catalog_.update_entry(
+        *record,
+        {.stage = RecordStage::kLost, .reason = RecordLossReason::kDiskError, .is_final = 1, .key = record->entry.key});
   }
 }
 

@@ -238,7 +238,7 @@ void RecordStore::remove_files(const RecordKey& key, RecordStage stage) {
 }
 
 void RecordStore::discard_damaged_record(CatalogRecord& record) {
-  record.was_damaged |= record.entry.stage == RecordStage::kComplete;
+  record.was_damaged |= record.entry.stage == RecordStage::kComplete || !is_valid(record.entry.key, plant_.layout);
   queued_removals_.push_back(get_stored_path(plant_.layout, record.entry.key, record.entry.stage) + ".cfg");
   catalog_.update_entry(record, {.key = record.entry.key});
 }

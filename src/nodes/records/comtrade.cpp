@@ -80,7 +80,8 @@ RecordSettings get_record_settings(const PlantConfig& plant, UnitId unit) {
           .cycle_ns = from_us(plant.timing.cycle_us),
           .phase_ns = get_unit_phase_ns(plant, unit),
           .first_cycle = plant.timing.first_cycle,
-          .sensor_count = plant.layout.sensors_per_unit};
+          .sensor_count = plant.layout.sensors_per_unit,
+          .retention_count = plant.recorder.retention_count};
 }
 
 void encode_comtrade_rows(ByteView samples, std::uint32_t first_row_index, std::uint32_t sample_rate_hz,

@@ -27,7 +27,8 @@ struct RecordSettings {
   TimeNs phase_ns = 0;
   /// Of the run that the values come from. It is after the trigger while an archive lacks those of the trigger's run.
   Cycle first_cycle = 0;
-  std::int64_t sensor_count = 0;
+  std::int32_t sensor_count = 0;
+  std::int32_t retention_count = 0;
 
   bool operator==(const RecordSettings&) const = default;
   [[nodiscard]] bool is_set() const { return cycle_ns != 0; }

@@ -57,6 +57,8 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
 std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
   const int retention_count = plant_.recorder.retention_count;
   std::vector<std::array<OutcomeCounts, kMaxArchiveCount>> newer_counts(layout_.get_node_count());
+  // For each sensor, the number of older outcomes that the retention_count of the newer records' runs retained.
+  std::vector<int> remaining_counts(layout_.get_node_count(), std::numeric_limits<int>::max());
   std::vector<const CatalogEntry*> entries;
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     const CatalogEntry& best = copy->entry;
@@ -68,7 +70,14 @@ std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
     }
     // The archive that has deleted a pending record may have had it as lost.
     const RecordStage stage = best.stage == RecordStage::kComplete ? best.stage : RecordStage::kLost;
-    bool is_expired = false;
+    int& remaining_count = remaining_counts[get_sensor_node(layout_, best.key)];
+    // No archive deletes the entry of a removed sensor that a failed archive kept beyond its expiry.
+    bool is_expired = remaining_count <= 0 && best.reason == RecordLossReason::kSourceUnreachable &&
+                      !is_valid(best.key, plant_.layout);
+    if (best.is_final != 0) {
+      if (best.settings.retention_count > 0) remaining_count = std::min(remaining_count, best.settings.retention_count);
+      --remaining_count;
+    }
     for (std::size_t index = 0; index < kMaxArchiveCount && retention_count > 0; ++index)
       is_expired |= !has_copy[index] && counts[index].expires(stage, retention_count);
     if (!is_expired) entries.push_back(&best);
