@@ -36,17 +36,18 @@ std::size_t find_intact_size(std::string_view text, const std::function<void(std
   return kEventHeader.substr(1).starts_with(written_text.substr(line_offset)) ? line_offset : text.size();
 }
 
-/// Finds a segment that was deleted together with its index log: a machine has a row in every cycle.
-std::optional<TimeInterval> find_missing_interval(const RecoveredHistory& history, TimeNs cycle_ns) {
+/// Finds the segments that were deleted together with their index logs: a machine has a row in every cycle.
+std::vector<TimeInterval> find_missing_intervals(const RecoveredHistory& history, TimeNs cycle_ns) {
+  std::vector<TimeInterval> intervals;
   TimeNs covered_ns = history.window.start_ns;
   for (const RecoveredSegment& segment : history.segments) {
     for (const BlockEntry& entry : segment.index) {
       if (entry.stream != get_stream_id<MachineObservation>(0)) continue;
-      if (entry.first_time_ns >= covered_ns + 2 * cycle_ns) return TimeInterval{covered_ns, entry.first_time_ns};
+      if (entry.first_time_ns >= covered_ns + 2 * cycle_ns) intervals.push_back({covered_ns, entry.first_time_ns});
       covered_ns = std::clamp(entry.last_time_ns, covered_ns, kNever);
     }
   }
-  return std::nullopt;
+  return intervals;
 }
 
 /// Returns a time that the run has certainly reached. One damaged time cannot produce rows of consecutive cycles.
@@ -176,12 +177,12 @@ void StoredRun::recover_run() try {
         "{} has a damaged time: {} rows cannot cover {:.3f} to {:.3f} ms. Without that file the other rows can be read",
         get_row_buffer_path(directory_).string(), history.row_count, to_ms(start_ns), to_ms(end_ns));
   }
-  if (const auto missing = find_missing_interval(history, cycle_ns)) {
+  for (const TimeInterval& missing : find_missing_intervals(history, cycle_ns)) {
     const bool has_cause = !damage_.empty();
     if (!has_cause) damage_.push_back(get_history_directory(directory_).string() + " lacks a segment or a part of one");
     damage_.back() +=
         fmt::format("{}. Missing: rows between {:.3f} and {:.3f} ms", has_cause ? ". The history has a gap" : "",
-                    to_ms(missing->start_ns), to_ms(missing->end_ns));
+                    to_ms(missing.start_ns), to_ms(missing.end_ns));
   }
   history_ = std::make_unique<HistoryReader>(std::move(history), get_history_directory(directory_));
 } catch (const std::runtime_error& error) {

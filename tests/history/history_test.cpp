@@ -246,6 +246,15 @@ TEST_F(KilledRun, ReportsASegmentThatWasDeletedWithItsIndex) {
   EXPECT_TRUE(reports_damage("lacks a segment"));
 }
 
+TEST_F(KilledRun, ReportsEachOfTwoDeletedSegments) {
+  for (const std::filesystem::path& path : {segment_path, segment_path.parent_path() / "main-000005.segment"}) {
+    ASSERT_TRUE(remove(path));
+    remove(get_index_log_path(path));
+  }
+  const std::string message = recover_run().get_damage()[0];
+  EXPECT_NE(message.find("Missing: rows between"), message.rfind("Missing: rows between"));
+}
+
 TEST_F(KilledRun, ReportsAMissingSegmentBesideOtherDamage) {
   remove(segment_path);
   remove(index_path);

@@ -216,7 +216,8 @@ def serve_mock_gateway(handler: type[BaseHTTPRequestHandler]) -> Iterator[None]:
     os.close(lock)
 
 
-def test_command_declares_its_retry_after_a_timeout():
+@pytest.mark.parametrize("options", [[], ["--request-id", "px-3-shift", "--attempt", "first"]])
+def test_command_declares_its_retry_after_a_timeout(options):
     attempts = []
 
     class StalledGateway(EarlierReleaseGateway):
@@ -229,7 +230,7 @@ def test_command_declares_its_retry_after_a_timeout():
                 self.send_document(200, {"result": "acknowledged", "version": 32})
 
     with serve_mock_gateway(StalledGateway):
-        run_peerex("setpoint", "u01", 1.003, "--directory", "plant")
+        run_peerex("setpoint", "u01", 1.003, "--directory", "plant", *options)
     assert attempts == ["first", "retry"]
 
 

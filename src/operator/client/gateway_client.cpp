@@ -132,6 +132,8 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   } else if (is_command_request_id(request["request_id"].get<std::string>())) {
     request["attempt"] = "retry";
   }
+  const bool declares_retry =
+      request.contains("attempt") || parse_version_tag(request["request_id"].get<std::string>()) != 0;
   const std::string path = "units/" + encode_url_component(unit_name) + "/setpoint";
   const auto start_time = std::chrono::steady_clock::now();
   bool is_unwritten = true;
@@ -139,7 +141,8 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   for (int attempt = 0; attempt < kSetpointAttemptCount; ++attempt, select_next_gateway()) {
     if (!is_unwritten && request.value("attempt", "") == "first") request.erase("attempt");
     // By now the user may have written a newer setpoint elsewhere.
-    if (is_generated && std::chrono::steady_clock::now() >= start_time + kRequestTimeout) request["attempt"] = "retry";
+    if (declares_retry && std::chrono::steady_clock::now() >= start_time + kRequestTimeout)
+      request["attempt"] = "retry";
     std::optional<Response> response = send_request(path, kRequestTimeout, format_json(request));
     if (response && response->status == 400 && is_attempt_key_unknown(response->body)) {
       if (is_declared_retry) {
