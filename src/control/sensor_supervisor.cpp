@@ -27,6 +27,11 @@ constexpr double kEvidenceLifetimeS = 2;
 /// The last estimate stays valid for this long while the command passes through 0.
 constexpr double kMaxEstimateAgeS = 0.01;
 
+/// The fewest sensors that can form two groups which each agree.
+constexpr int kMinTieCount = 4;
+/// The damper currents of a switching are negligible after this many subtransient time constants.
+constexpr double kDamperDecayFactor = 4;
+
 constexpr std::uint8_t kFrozenCycleCount = 30;
 /// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
 constexpr double kMinVisibleNoisePu = 1e-5;
@@ -38,12 +43,21 @@ void assign_bit(std::uint8_t& mask, std::size_t index, bool value) {
 
 bool has_bit(std::uint8_t mask, std::size_t index) { return (mask >> index & 1U) != 0; }
 
+/// Returns `median` with the quantities that depend on the voltage transformer taken from `sample`.
+Measurement make_reading(Measurement median, const SensorSample& sample) {
+  median.voltage_pu = sample.values[kVoltageIndex];
+  median.active_power_pu = sample.values[kActivePowerIndex];
+  median.reactive_power_pu = sample.values[kReactivePowerIndex];
+  return median;
+}
+
 }  // namespace
 
 SensorSupervisor::SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, double cycle_s)
     : min_field_change_pu_(noise_rms_pu < kMinVisibleNoisePu ? kNoiselessFieldChangePu : 0),
       tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * noise_rms_pu)),
       cycle_s_(cycle_s),
+      damper_decay_s_(kDamperDecayFactor * std::max(unit.generator.tdo_pp, unit.generator.tqo_pp)),
       estimator_(unit) {}
 
 void SensorSupervisor::update(std::span<const SensorSample> samples, const SelectedMeasurement& selected,
@@ -67,9 +81,17 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   if (near_mask == 0 && std::popcount(selected.sensor_mask) == 2) readmit_recovering_sensors();
 
   const double estimate_pu = update_estimate(selected.measurement, command);
+  const bool have_dampers_settled = update_switching_age_s(selected.measurement) >= damper_decay_s_;
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
-    update_plausibility(samples, valid_mask, selected.measurement, estimate_pu);
+    References references = find_references(samples, valid_mask & ~frozen_mask_, median_pu, estimate_pu);
+    const bool is_tie = near_mask == 0 && std::popcount(selected.sensor_mask) >= kMinTieCount;
+    if (is_tie && have_dampers_settled && std::isnan(references.nearest_pu)) {
+      // The median of a tie is wrong in any case, and the estimate fails while the bridges fire different commands.
+      references = find_references(samples, selected.sensor_mask, median_pu, find_best_reading_pu(samples, selected));
+      references.estimate_pu = kNan;
+    }
+    update_plausibility(samples, valid_mask, selected.measurement, references);
     update_probation(samples.size());
   }
 }
@@ -81,6 +103,12 @@ double SensorSupervisor::update_estimate(const Measurement& median, double comma
     estimate_age_s_ = 0;
   }
   return last_estimate_pu_;
+}
+
+double SensorSupervisor::update_switching_age_s(const Measurement& median) {
+  const double step_pu = median.field_current_pu - std::exchange(last_field_current_pu_, median.field_current_pu);
+  switching_age_s_ = std::abs(step_pu) > kEstimateToleranceFactor * tolerance_pu_ ? 0 : switching_age_s_ + cycle_s_;
+  return switching_age_s_;
 }
 
 void SensorSupervisor::readmit_recovering_sensors() {
@@ -143,26 +171,38 @@ SensorSupervisor::References SensorSupervisor::find_references(std::span<const S
   return {median_pu, estimate_pu, nearest_pu, member_count >= 2};
 }
 
+double SensorSupervisor::find_best_reading_pu(std::span<const SensorSample> samples,
+                                              const SelectedMeasurement& selected) const {
+  double best_pu = kNan;
+  double min_residual_pu = HUGE_VAL;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (!has_bit(selected.sensor_mask, index)) continue;
+    const Measurement reading = make_reading(selected.measurement, samples[index]);
+    const double residual_pu = std::abs(estimator_.compute_field_residual_pu(reading, reading.voltage_pu));
+    if (!(residual_pu < min_residual_pu)) continue;
+    best_pu = reading.voltage_pu;
+    min_residual_pu = residual_pu;
+  }
+  return best_pu;
+}
+
 void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask,
-                                           const Measurement& median, double estimate_pu) {
-  const References references = find_references(samples, valid_mask & ~frozen_mask_, median.voltage_pu, estimate_pu);
+                                           const Measurement& median, const References& references) {
+  const double estimate_pu = references.estimate_pu;
   const auto expiry = static_cast<float>(cycle_s_ / kEvidenceLifetimeS);
   adopted_probation_ = std::max(adopted_probation_ - expiry, 0.0F);
   has_progress_ = adopted_probation_ > 0;
   has_probation_ = false;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     if (!has_bit(valid_mask, index)) continue;
-    Measurement reading = median;
-    reading.voltage_pu = samples[index].values[kVoltageIndex];
-    reading.active_power_pu = samples[index].values[kActivePowerIndex];
-    reading.reactive_power_pu = samples[index].values[kReactivePowerIndex];
+    const Measurement reading = make_reading(median, samples[index]);
 
     const bool is_implausible = has_bit(implausible_mask_, index);
     float& progress = states_[index].progress;
     float& probation = states_[index].probation;
     if (is_implausible) {
       progress = has_recovered(reading, references) ? progress + static_cast<float>(cycle_s_ / kRecoveryTimeS) : 0;
-    } else if (!std::isnan(estimate_pu)) {
+    } else if (!std::isnan(estimate_pu) || !std::isnan(references.nearest_pu)) {
       const double error_pu = compute_error_pu(reading, references, 1);
       probation = std::max(probation - expiry, 0.0F);
       progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS)

@@ -47,21 +47,26 @@ class SensorSupervisor {
   struct References {
     double median_pu;
     double estimate_pu;
-    /// The reading nearest to estimate_pu.
+    /// The reading nearest to estimate_pu or, in a tie in which none is near, find_best_reading_pu().
     double nearest_pu;
     /// Another sensor agrees with nearest_pu.
     bool is_nearest_shared;
   };
 
   [[nodiscard]] double update_estimate(const Measurement& median, double command);
+  /// Returns the time since the last step of the field current, which only a switching in the grid causes.
+  [[nodiscard]] double update_switching_age_s(const Measurement& median);
   /// Gives two sensors that disagree a third for their vote: an excluded one that was right in the previous cycle.
   void readmit_recovering_sensors();
   void update_probation(std::size_t sensor_count);
   [[nodiscard]] bool update_frozen_count(const SampleValues& values, SensorState& state) const;
   [[nodiscard]] References find_references(std::span<const SensorSample> samples, std::uint8_t candidate_mask,
                                            double median_pu, double estimate_pu) const;
+  /// Returns the voltage of the selected sensor that best explains the field current.
+  [[nodiscard]] double find_best_reading_pu(std::span<const SensorSample> samples,
+                                            const SelectedMeasurement& selected) const;
   void update_plausibility(std::span<const SensorSample> samples, std::uint8_t valid_mask, const Measurement& median,
-                           double estimate_pu);
+                           const References& references);
   /// Returns the evidence against a sensor in pu, or 0 if there is none beyond `margin` times the tolerances.
   [[nodiscard]] double compute_error_pu(const Measurement& reading, const References& references, double margin) const;
   [[nodiscard]] bool has_recovered(const Measurement& reading, const References& references) const;
@@ -77,6 +82,9 @@ class SensorSupervisor {
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;
+  double damper_decay_s_;
+  double last_field_current_pu_ = NAN;
+  double switching_age_s_ = HUGE_VAL;
   double last_estimate_pu_ = 0;
   double estimate_age_s_ = HUGE_VAL;
   std::array<SensorState, kMaxSensorsPerUnit> states_;
