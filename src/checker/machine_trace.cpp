@@ -91,7 +91,7 @@ class DisplacementTracker {
     IntervalSet stateless = control_losses_;
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
     trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
-    trace_.restarting = stateless.widen(0, kControlLossSettlingNs);
+    trace_.stateless = stateless;
     IntervalSet heat_errors = stateless;
     IntervalSet sensor_faults;
     for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {

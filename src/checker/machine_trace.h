@@ -53,8 +53,8 @@ struct MachineTrace {
   std::vector<Episode> bus_displacements;
   /// From a breach of the premise that moved the voltage or lost the regulator state, while its effects can last.
   IntervalSet diverged;
-  /// When a regulator that faults left without state ramps from the values at which a limit had held the unit.
-  IntervalSet restarting;
+  /// When no controller drove during a breach of the premise.
+  IntervalSet stateless;
   /// From this time on, faults can have given the thermal limiters another heat than the twin's.
   TimeNs unequal_heat_ns = kNever;
   /// The largest distance from the twin that unequal heat would explain, in each kWidthIntervalNs of the window.

@@ -39,7 +39,22 @@ bool has_limited_unit(const StationEvidence& station, TimeNs time_ns) {
   return false;
 }
 
-/// Probes the station with the setpoints, lines, source voltage and breakers of `time_ns`, and nothing that varies.
+/// Replaces `grid` by its Thevenin equivalent with the grid faults that last at `time_ns`.
+void apply_grid_faults(const StationEvidence& station, TimeNs time_ns, GridConfig& grid) {
+  const auto compute_admittance_pu = [&] {
+    Phasor admittance_pu;
+    for (const LineConfig& line : grid.lines) admittance_pu += divide_phasors(1, {line.r_pu, line.x_pu});
+    return get_magnitude(admittance_pu);
+  };
+  for (const auto& [event, interval] : station.faults.get_spans()) {
+    if (event->type != EventType::kGridFault || !interval.contains(time_ns)) continue;
+    const double source_current_pu = grid.voltage_pu * compute_admittance_pu();
+    grid.lines.push_back({.r_pu = 0, .x_pu = event->reactance_pu});
+    grid.voltage_pu = source_current_pu / compute_admittance_pu();
+  }
+}
+
+/// Probes the station with the setpoints, grid and breakers of `time_ns`, and nothing that varies.
 /// With `has_limiters`, the limiters act as they do with hot windings.
 StabilityResult probe_operating_point(const StationEvidence& station, const StationDisturbances& disturbances,
                                       TimeNs time_ns, bool has_limiters) try {
@@ -72,6 +87,7 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
   }
   // The load flow needs a line, even if no machine is connected to it, or the station is an island.
   if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
+  if (is_any_synchronised && !grid.lines.empty()) apply_grid_faults(station, time_ns, grid);
   if (grid.lines.empty()) grid.lines = {{.x_pu = kOpenLineReactancePu}};
   const ProbeResult result = probe_stability(scenario, setpoints);
   if (result.plugin_failure != PluginFailure::kNone) {

@@ -83,7 +83,8 @@ TimeNs find_order_recovery_time(const UnitEvidence& evidence, NodeId node, TimeI
     return fault.end_ns;
   const Cycle true_cycle = evidence.find_next_cycle(fault.end_ns);
   Cycle newest_cycle = true_cycle;
-  visit_rows<Firing>(station.history, node, fault,
+  // The firing that the wrong clock has scheduled can follow the end of the fault.
+  visit_rows<Firing>(station.history, node, {fault.start_ns, fault.end_ns + evidence.cycle_ns},
                      [&](TimeNs, const Firing& row) { newest_cycle = std::max(true_cycle, row.command_cycle); });
   // The bridge counts cycles with commands. It may lack those only until the controllers have had time to start.
   const TimeNs max_wait_ns = (kStartUpCycleCount + kMaxOutOfOrderCycleCount) * evidence.cycle_ns;

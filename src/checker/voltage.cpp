@@ -85,6 +85,16 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
   return limits;
 }
 
+/// Returns when a regulator that faults left without state ramps from the values at which a limit had held the unit.
+IntervalSet find_restart_ramps(const IntervalSet& stateless, std::span<const IntervalSet> limits) {
+  IntervalSet ramps;
+  for (const TimeInterval& loss : stateless) {
+    if (std::ranges::any_of(limits, [&](const IntervalSet& times) { return times.contains(loss.start_ns); }))
+      ramps.add({loss.start_ns, loss.end_ns + kControlLossSettlingNs});
+  }
+  return ramps;
+}
+
 /// The variance of a quantity's recent values, weighted exponentially.
 struct RecentVariance {
   double mean = std::nan("");
@@ -113,6 +123,7 @@ class VoltageChecker {
         envelope_(make_setpoint_envelope(evidence, trace_)),
         allowance_(evidence.station, disturbances, evidence.unit),
         limits_(find_limit_times(evidence)),
+        restart_ramps_(find_restart_ramps(trace_.stateless, limits_)),
         earlier_state_(find_carried_voltage_state(evidence)),
         metrics_(assessment.metrics),
         voltage_limits_(assessment.voltage_limits),
@@ -157,7 +168,7 @@ class VoltageChecker {
     const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
     const double excess_pu = sample.excess_pu - allowance_pu;
     log_.add_value("unexcused_error_pct", kMaxErrorPct + 100 * excess_pu, kMaxErrorPct);
-    if (!trace_.restarting.contains(time_ns)) {
+    if (excess_pu <= 0 || !restart_ramps_.contains(time_ns)) {
       state_.below_setpoint.excess_pu *= sample.decay_factor;
       state_.above_setpoint.excess_pu *= sample.decay_factor;
     }
@@ -168,7 +179,8 @@ class VoltageChecker {
     }
     voltage_variance_.add_value(row.voltage_pu, sample.decay_factor);
     twin_variance_.add_value(row.twin_voltage_pu, sample.decay_factor);
-    check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, deviation_pct);
+    check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, update_runback_pu(sample.decay_factor),
+                  deviation_pct);
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
     const bool is_twin_judged =
         row.twin_stopped == 0 && (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
@@ -299,10 +311,17 @@ class VoltageChecker {
     excursion.max_twin_deviation_pct = std::max(excursion.max_twin_deviation_pct, deviation_pct);
   }
 
-  void check_damping(TimeInterval cycle, const MachineObservation& row, double allowance_pu, double deviation_pct) {
-    // A limiter that takes the unit off its setpoint moves the load angle as a setpoint change does.
+  /// Returns what is left of the changes of the limited excess. They move the load angle as a setpoint change does, and
+  /// a constant excess does not.
+  double update_runback_pu(double decay_factor) {
     const double limited_pu = state_.below_setpoint.excess_pu + state_.above_setpoint.excess_pu;
-    const double max_speed_pu = kSpeedBandPu + kSpeedPerVoltage * (allowance_pu + limited_pu);
+    lagged_limited_pu_ += (1 - decay_factor) * (limited_pu - lagged_limited_pu_);
+    return std::abs(limited_pu - lagged_limited_pu_);
+  }
+
+  void check_damping(TimeInterval cycle, const MachineObservation& row, double allowance_pu, double runback_pu,
+                     double deviation_pct) {
+    const double max_speed_pu = kSpeedBandPu + kSpeedPerVoltage * (allowance_pu + runback_pu);
     const double slip_pu = allowance_.get_slip_pu();
     const bool is_too_fast = row.breaker_closed != 0 && !(std::abs(slip_pu) <= max_speed_pu);
     const std::optional<double> voltage_swing_pu =
@@ -405,7 +424,10 @@ class VoltageChecker {
   RecentVariance voltage_variance_;
   RecentVariance twin_variance_;
   double previous_allowance_pu_ = 0;
+  /// Follows the sum of the limited excesses with the envelope's time constant.
+  double lagged_limited_pu_ = 0;
   std::vector<IntervalSet> limits_;
+  IntervalSet restart_ramps_;
   /// nullptr once it has replaced state_.
   const VoltageState* earlier_state_;
   CheckMetrics& metrics_;

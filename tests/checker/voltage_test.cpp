@@ -189,6 +189,31 @@ TEST(Voltage, IsOutsideAndNamesTheLimiterThatHoldsTheUnit) {
   EXPECT_EQ(list_voltage_violations(*run), "limited outside, out_of_band fail");
 }
 
+TEST(Voltage, ExcusesSpeedForALimitersRunbackButNotForAConstantExcess) {
+  for (const auto& [time_ms, expected] :
+       {std::pair(200, "limited outside"), {6000, "limited outside, undamped_oscillation fail"}}) {
+    const auto run = make_synchronised_run("", 6100);
+    set_voltage(*run, 100, kEndMs, 0.9);
+    set_limiter(*run, 90, kEndMs, Limiter::kStatorCurrent);
+    run->edit_rows<MachineObservation>("u01", time_ms, time_ms + 1,
+                                       [](MachineObservation& row) { row.speed_deviation_pu = 0.0015F; });
+    EXPECT_EQ(list_voltage_violations(*run), expected);
+  }
+}
+
+TEST(Voltage, KeepsALimitedExcessAfterARestartOnlyIfTheLimitActedUntilThen) {
+  for (const auto& [limit_end_ms, is_excused] : {std::pair(1000, true), {500, false}}) {
+    const auto run =
+        make_synchronised_run("event = [{at_ms = 1000, type = 'crash', target = 'u01.b*', duration_ms = 20}]", 3000);
+    set_voltage(*run, 100, limit_end_ms, 0.9);
+    set_voltage(*run, limit_end_ms, kEndMs, 0.95);
+    set_limiter(*run, 90, limit_end_ms, Limiter::kStatorCurrent);
+    for (const char* controller : {"u01.c1", "u01.c2", "u01.c3", "u01.c4"})
+      run->erase_rows<ControllerObservation>(controller, 1000, 1020);
+    EXPECT_EQ(list_voltage_violations(*run).find("out_of_band fail") == std::string::npos, is_excused);
+  }
+}
+
 TEST(Voltage, CountsTheFieldCeilingAsALimitAfter50Milliseconds) {
   for (const auto& [end_ms, expected] : {std::pair(148, "out_of_band fail"), std::pair(151, "limited outside")}) {
     const auto run = make_synchronised_run("", 400);

@@ -67,6 +67,22 @@ def test_short_run_passes_an_overload_only_if_the_unit_is_stable_on_its_limiter(
     assert ("once the limiters hold" in run_unit(1000, settings, [], 0 if is_stable else 3)) != is_stable
 
 
+@pytest.mark.parametrize("line_x_pu, is_stable", [(0.4, False), (0.2, True)])
+def test_short_run_passes_a_lasting_grid_fault_only_if_the_unit_stays_synchronised(line_x_pu, is_stable):
+    summary = run_unit(8000, f"regulator.scl_limit_pu = 0.9\ngrid.lines = [{{x_pu = {line_x_pu}}}]",
+                       ['{at_ms = 100, type = "grid_fault", reactance_pu = 1}'], 0 if is_stable else 3)
+    assert ("once the limiters hold" in summary) != is_stable
+
+
+@pytest.mark.parametrize("bridge_count, fault", [
+    (2, 'type = "isolate", target = "u01.b2", from = "u01.c[1-3]"'), (3, 'type = "crash", target = "u01.b[23]"')])
+def test_three_wrong_sensors_are_excluded_beside_faulty_bridges(bridge_count, fault):
+    run_unit(3000, f"plant.bridges_per_unit = {bridge_count}",
+             [f"{{at_ms = 100, {fault}}}",
+              '{at_ms = 500, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 1.1}'])
+    assert json.loads(Path("run/report.json").read_text())["metrics"]["max_voltage_error_pct"] < 1
+
+
 def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():
     crash = '{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'
     settings = ("regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 0.5, field_current_gain = 0.05, "
@@ -172,6 +188,11 @@ def test_first_command_of_a_new_order_is_no_repetition():
     run_unit(1500, "seed = 3",
              ['{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 150000, duration_ms = 20}',
               '{at_ms = 81, type = "pause", target = "u01.b1", duration_ms = 5}'])
+
+
+def test_lead_of_a_command_that_fires_after_a_short_clock_step_counts():
+    run_unit(1400, "seed = 2201",
+             ['{at_ms = 34.7, type = "clock_error", target = "u01.*", offset_us = 293271, duration_ms = 2}'])
 
 
 def test_runback_of_a_limiter_explains_the_swing_of_the_load_angle():
