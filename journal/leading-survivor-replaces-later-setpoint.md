@@ -24,19 +24,29 @@ assigned or heard of each unit to `versions.store`, and repeats these to its pee
 **Failed attempt.** Applying that version when the read ends, not when the request arrives. A request that had waited in a pause then
 replaced a newer setpoint; see `later-request-raises-version-of-paused-one.md`.
 
-**Still open.** Both symptoms remain if the later request's gateway has the version neither on its disk nor from its peer. No node
-that took part then knows the version, so the breach of `version_not_newer` cannot be avoided. These were rejected on paper:
+**Fourth fix.** The older setpoint still returned if the later request's gateway had the version neither on its disk nor from its peer. The
+controllers now decide without the gateways. Each stores, in the same write as the setpoint, which controllers were absent when it was taken.
+Each also stores the highest version that it may have missed. A quorum's setpoint that names the survivor as absent, and is above the
+survivor's missed version, is no predecessor of the survivor's setpoint. It wins at a start and at a rejoin, whatever its version.
 
+A wrong decision would lose a setpoint without any clock error, so every doubt raises the missed version, which leaves the order by version:
+a rejoin with another version, a setpoint that no peer heard the controller take, and its first new setpoint after a boot while a peer has not driven.
+In 3,000 random runs with repeated losses of two disks and correct clocks, no run ended with an older setpoint, before or after this fix.
+In 3,000 that add clock errors and empty both gateways at each loss, 41 did before it, and 20 still do.
+
+**Still open.** The higher version wins if the survivor's missed version also leads, or if a backup of the leading setpoint is restored after its
+controller has rejoined. No rule decides all such cases. Let c1, c2 and c4 start without c3 and take A, and let c1, c2 and c3 start without c4 and take B.
+In either order, restore the other disks to their first state between the two, and in the end to their state after B. With suitable clock errors, every
+disk then has the same bytes in both orders, and the later setpoint is A in one and B in the other. The rule's doubts cover somewhat more than this
+case. The lower version also still breaches `version_not_newer`: no node that took part knew the higher one. These were rejected on paper:
+
+- Refusing the later request. Old disks on two controllers and the gateways look like a plant with one controller down, which must acknowledge.
+- `setpoint_required` in the undecided case. Three controllers of which one has an old disk can have the same stores, and must start with the higher version.
 - Awaiting the gateway's sync. The write can queue for 100 ms behind the alarm log's, which is all the time that a request has, and it
   does not help against lost disks.
-- Limiting a version by the gateway's clock. One slow gateway would then lose the order by time, and clocks that are behind remain.
-- Storing a controller's knowledge that its setpoint is the latest. The headers are the same if the lower version came first and
-  restored backups brought it back, and the survivor must then win.
-- Ancestry. Only the survivor can tell those two cases apart, by whether the lower version preceded its own. Any number of setpoints can
-  lie between the two, so a bounded store decides only some cases.
 
-**Cost.** A spare bit of the peer state. One or two syncs on each gateway for a setpoint, and 24 bytes in each frame of notices.
+**Cost.** Six spare bits of the peer state, and the `command` of a joining controller, which a capture can now show as null. One more sync for some rejoins. One or two syncs on each gateway for a setpoint, and 24 bytes in each frame of notices.
 No request awaits those syncs in plant time. But plant time waits for every real sync, so a gateway's stalled disk now holds the plant at the
 next setpoint, not only at the next alarm; a model that tested this fix showed that.
 
-**Test.** `tests/system/test_leading_versions.py`, with expected failures for the open cases.
+**Test.** `tests/system/test_leading_versions.py`, with an expected failure for the open case.

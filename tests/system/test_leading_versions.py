@@ -34,7 +34,8 @@ def run_survivor_scenario(events: str, clock_error: str = CLOCKS_AHEAD) -> tuple
         {at_ms = 680, type = "crash", target = "u01.b*", duration_ms = 20},
         {at_ms = 680, type = "crash", target = "u01.c[12]", duration_ms = 20, disk = "old"},
         {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400},
-        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway1"}""")
+        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway1", request_id = "later"}
+        """)
 
 
 @pytest.mark.parametrize("events", ["", UNIT_RESTART], ids=["unit_runs", "unit_restarts"])
@@ -78,9 +79,42 @@ def test_survivor_whose_version_leads_plant_time_does_not_replace_a_later_setpoi
     assert run_survivor_scenario(GATEWAY_DISK_LOSS)[1] == [1.005] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leading-survivor-replaces-later-setpoint.md")
+@pytest.mark.parametrize("clock_error", [CLOCKS_AHEAD, CLOCKS_BEHIND], ids=["ahead", "behind"])
 @pytest.mark.parametrize("events", [
     GATEWAY_DISK_LOSS, GATEWAY1_OUTAGE + '{at_ms = 170, type = "crash", target = "gateway2", duration_ms = 500},',
 ], ids=["disks_lost", "crash_before_sync"])
-def test_later_setpoint_outlasts_a_leading_survivor_whose_version_no_gateway_has_stored(events):
-    assert run_survivor_scenario(events + UNIT_RESTART)[1] == [1.005] * 4
+def test_later_setpoint_outlasts_a_leading_survivor_whose_version_no_gateway_has_stored(events, clock_error):
+    assert run_survivor_scenario(events + UNIT_RESTART, clock_error)[1] == [1.005] * 4
+
+
+@pytest.mark.parametrize("events", [
+    '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 80},',
+    '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 100},',
+    '{at_ms = 1000, type = "pause", target = "u01.c[123]", duration_ms = 20},',
+    UNIT_RESTART.replace("at_ms = 1000", 'at_ms = 0, after_acknowledgement = "later"'),
+    UNIT_RESTART + '{at_ms = 950, type = "crash", target = "u01.c3", duration_ms = 5, disk = "empty"},',
+    UNIT_RESTART + '{at_ms = 702, type = "crash", target = "u01.c[12]", duration_ms = 5, disk = "empty"},',
+], ids=["joint_start", "survivor_first", "pause", "at_acknowledgement", "third_lost_disk", "setpoint_required"])
+def test_later_setpoint_with_a_lower_version_outlasts_any_restart(events):
+    assert run_survivor_scenario(GATEWAY_DISK_LOSS + events)[1] == [1.005] * 4
+
+
+def make_double_disk_loss(at_ms: int) -> str:
+    return f"""{{at_ms = {at_ms}, type = "crash", target = "u01.b*", duration_ms = 20}},
+        {{at_ms = {at_ms}, type = "crash", target = "u01.c[12]", duration_ms = 20, disk = "old"}},"""
+
+
+@pytest.mark.parametrize("events", ["", make_double_disk_loss(200)], ids=["rejoined", "started_without_it"])
+def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_it_missed(events):
+    assert run_events(events + make_double_disk_loss(680) + """
+        {at_ms = 2, type = "crash", target = "u01.c4", duration_ms = 218},
+        {at_ms = 100, type = "setpoint", target = "u01", value_pu = 1.003},
+        {at_ms = 200, type = "crash", target = "u01.c3", duration_ms = 500},
+        {at_ms = 400, type = "setpoint", target = "u01", value_pu = 1.005},
+        {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400}""")[1] == [1.005] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leading-survivor-replaces-later-setpoint.md")
+def test_later_setpoint_outlasts_a_leading_survivor_that_had_started_without_a_peer():
+    first_restart = '{at_ms = 4, type = "crash", target = ["u01.c[124]", "u01.b*"], duration_ms = 5},'
+    assert run_survivor_scenario(first_restart + GATEWAY_DISK_LOSS + UNIT_RESTART)[1] == [1.005] * 4

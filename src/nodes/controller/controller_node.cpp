@@ -37,11 +37,11 @@ double find_fired_command(const PeerState& own_state, const ReplicaInput& input)
 }
 
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
-PeerState select_boot_state(const SetpointStore& store, const UnitConfig& config) {
+PeerState select_boot_state(const SetpointStore& store, const UnitConfig& config, int controller_index) {
   StoreHeader header = store.get_header();
   if (header.setpoint && header.setpoint->version == 0)
     header.setpoint = Setpoint{.value_pu = config.generator.setpoint_pu};
-  return make_boot_state(header);
+  return make_boot_state(header, controller_index);
 }
 
 }  // namespace
@@ -57,7 +57,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),
       replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout,
-               select_boot_state(store_, context.plant.units[unit])),
+               select_boot_state(store_, context.plant.units[unit], layout.get_role_index(context.node))),
       server_(context, core_, replica_, store_),
       triggers_(context, core_),
       core_(context),
@@ -137,7 +137,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
     if (state.is_driving()) received.driving_state_cycle = std::max(received.driving_state_cycle, state_cycle);
     if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
-    received.states[index].construct_value([&] { return decode_peer_state(state); });
+    received.states[index].construct_value([&] { return decode_peer_state(state, 1U << index); });
   };
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {

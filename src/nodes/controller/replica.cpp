@@ -16,6 +16,8 @@ namespace {
 
 using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 
+constexpr unsigned kAllControllersMask = (1U << kControllersPerUnit) - 1;
+
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
   StateList states;
   for (const PeerState* peer : peers) states.push_back(peer);
@@ -67,6 +69,14 @@ bool has_latest_target(const ReplicaInput::PeerStates& peers) {
   return std::ranges::any_of(peers, [](const PeerState* peer) { return peer->is_target_latest; });
 }
 
+std::uint8_t intersect_absent_masks(const ReplicaInput::PeerStates& peers, std::uint64_t version) {
+  std::uint8_t absent_mask = kAllControllersMask;
+  for (const PeerState* peer : peers) {
+    if (peer->target.version == version) absent_mask &= peer->absent_mask;
+  }
+  return absent_mask;
+}
+
 bool is_current(const Witness* witness) { return witness != nullptr && witness->validity == WitnessValidity::kCurrent; }
 
 bool is_probe_witnessed(const ReplicaInput& input) {
@@ -106,6 +116,12 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 
   if (state_.is_driving() && input.measurement == nullptr) stop_driving();
   if (state_.is_driving() && detect_isolation(input)) stop_in_isolation();
+  if (!state_.is_driving()) {
+    const auto has_booted = [](const PeerState* peer) { return peer->origin != SetpointOrigin::kMemory; };
+    may_lack_setpoint_ |= std::ranges::count_if(input.joining_peers, has_booted) >= 2;
+    absent_peer_mask_ = kAllControllersMask;
+    for (const PeerState* peer : input.joining_peers) absent_peer_mask_ &= ~peer->own_mask;
+  }
 
   if (state_.is_driving()) {
     update_witness_run(input.witness);
@@ -143,9 +159,42 @@ void Replica::preview_setpoint(const Setpoint& setpoint) {
 void Replica::initialise_target(const Setpoint& target) {
   state_.is_target_durable &= target.version <= state_.target.version;
   // A retry can bring an old version.
-  state_.is_target_latest |= static_cast<Cycle>(target.version / kVersionsPerCycle) >= cycle_ - kSetpointLifespanCycles;
-  adopt_if_newer(state_.target, target);
+  const bool is_new = static_cast<Cycle>(target.version / kVersionsPerCycle) >= cycle_ - kSetpointLifespanCycles;
+  state_.is_target_latest |= is_new;
+  if (target.version > state_.target.version) change_target(target, is_new);
   state_.origin = SetpointOrigin::kStore;
+}
+
+bool Replica::is_target_unheard() const {
+  return is_target_superseded(state_, state_.target.version, state_.absent_mask);
+}
+
+void Replica::change_target(const Setpoint& target, bool is_new) {
+  if ((is_new && std::exchange(may_lack_setpoint_, false)) || !was_target_heard_) raise_missed_version(target.version);
+  state_.absent_mask = state_.own_mask | (is_new ? absent_peer_mask_ : 0);
+  state_.target = target;
+}
+
+void Replica::begin_driving(const Setpoint& target, std::uint8_t absent_mask) {
+  if (target.version != state_.target.version || ((absent_mask | state_.absent_mask) & state_.own_mask) != 0)
+    raise_missed_version(target.version);
+  state_.target = target;
+  state_.absent_mask = absent_mask;
+  state_.origin = SetpointOrigin::kMemory;
+  state_.state = ControllerState::kDriving;
+}
+
+void Replica::merge_absences(const ReplicaInput& input) {
+  absent_peer_mask_ =
+      kAllControllersMask & ~(input.driving_peer_mask | (input.witness != nullptr ? input.witness->heard_mask : 0U));
+  may_lack_setpoint_ &= input.driving_peers.size() + 1 < kControllersPerUnit;
+  for (const PeerState* peer : input.driving_peers) {
+    if ((peer->absent_mask & state_.own_mask) != 0) raise_missed_version(peer->target.version);
+  }
+  if (state_.absent_mask != 0) state_.absent_mask &= intersect_absent_masks(input.driving_peers, state_.target.version);
+  was_target_heard_ = !input.driving_peers.empty() && !is_target_unheard();
+  // The peers can be committing a lower version, which this controller has skipped.
+  if (unshared_cycle_count_ >= 2 && is_target_unheard()) raise_missed_version(state_.target.version);
 }
 
 bool Replica::update_durability(const ReplicaInput& input, std::uint64_t synced_version) {
@@ -157,6 +206,8 @@ bool Replica::update_durability(const ReplicaInput& input, std::uint64_t synced_
   state_.is_target_durable = version != 0 && synced_version == version;
   if (!state_.is_target_durable) return false;
   if (committed_version_ == version) return true;
+  // The peers can count this copy towards a commit with their present absent_mask.
+  if (is_target_unheard()) raise_missed_version(version);
   const auto copy_count = 1 + std::ranges::count_if(input.driving_peers, [version](const PeerState* peer) {
                             return peer->is_target_durable && peer->target.version == version;
                           });
@@ -188,7 +239,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
 void Replica::stop_driving() {
   state_.state = ControllerState::kJoining;
   state_.is_target_durable = state_.target.version != 0 && state_.target.version == committed_version_;
-  state_.is_target_latest = false;
+  state_.is_target_latest = was_target_heard_ = false;
   first_new_version_ = 0;
   silent_cycle_count_ = unconfirmed_cycle_count_ = unheard_cycle_count_ = unshared_cycle_count_ = 0;
   witness_run_ = {};
@@ -240,11 +291,14 @@ void Replica::count_unshared_cycles(const ReplicaInput& input) {
 }
 
 void Replica::merge_peers(const ReplicaInput& input) {
+  merge_absences(input);
   for (const PeerState* peer : input.driving_peers) adopt_target(peer->target);
   state_.is_target_latest |= has_latest_target(input.driving_peers);
   // This controller can lack a committed version only after the loss of several disks.
   for (const PeerState* peer : input.joining_peers) {
-    if (peer->is_target_durable && !state_.is_target_latest) adopt_target(peer->target);
+    if (peer->is_target_durable && !state_.is_target_latest &&
+        !is_target_superseded(*peer, state_.target.version, state_.absent_mask))
+      adopt_target(peer->target);
   }
   if (!input.keeps_own_state) adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
@@ -283,14 +337,15 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   }
   std::optional<Setpoint> target;
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
+  const std::uint8_t absent_mask = intersect_absent_masks(input.driving_peers, target->version);
 
   const int match_count = shadow && matches_peer(*shadow, *target, input, are_peers_late)
                               ? std::min(shadow->match_count + 1, kShadowMatchCycles)
                               : 0;
   // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
   if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
-      (state_.is_target_durable && state_.target.version > target->version &&
-       !has_latest_target(input.driving_peers)) ||
+      (state_.is_target_durable && state_.target.version > target->version && !has_latest_target(input.driving_peers) &&
+       !is_target_superseded(state_, target->version, absent_mask)) ||
       (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
@@ -302,9 +357,7 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   if (shadow->follows_one_peer) adopt_reference_state(input.driving_peers, state_);
   // A peer that drove through the shadow cycles has every acknowledged version, so an uncommitted higher one is
   // dropped.
-  state_.target = *target;
-  state_.origin = SetpointOrigin::kMemory;
-  state_.state = ControllerState::kDriving;
+  begin_driving(*target, absent_mask);
   shadow.reset();
 }
 
@@ -417,7 +470,7 @@ void Replica::start_driving(const ReplicaInput& input) {
   std::optional<Setpoint> target = joining_->silent_round.newest_target;
   if (const auto stored = select_start_setpoint({present.data(), present.size()}, has_witness_round()))
     keep_newest(target, *stored);
-  state_.target = *target;
+  begin_driving(*target, find_absent_mask({present.data(), present.size()}, target->version));
   adopt_regulator_state(present, state_);
   if (state_.regulator_cycle == kNoCycle) {
     // A version that is ahead of the clock is from an earlier run.
@@ -428,8 +481,6 @@ void Replica::start_driving(const ReplicaInput& input) {
         {.setpoint_age_cycles = has_age ? std::optional(cycle_ - version_cycle) : std::nullopt,
          .is_restart = joining_->silent_round.newest_target.has_value()});
   }
-  state_.origin = SetpointOrigin::kMemory;
-  state_.state = ControllerState::kDriving;
   joining_->silent_round.last_start_cycle = cycle_;
   ++joining_->silent_round.start_count;
   // The silent round continues until the first command is heard. If it is not, a peer may start in the next cycle.

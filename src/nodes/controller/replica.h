@@ -58,7 +58,10 @@ class Replica {
 
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
-  void adopt_target(const Setpoint& target) { adopt_if_newer(state_.target, target); }
+  void adopt_target(const Setpoint& target) {
+    if (target.version > state_.target.version) [[unlikely]]
+      change_target(target, first_new_version_ != 0 && target.version >= first_new_version_);
+  }
   /// Uses a gateway's write in this cycle's shadow computation, as the driving peers presumably do.
   void preview_setpoint(const Setpoint& setpoint);
   /// Returns whether a quorum could start, but has too few copies of the setpoint.
@@ -138,6 +141,13 @@ class Replica {
     std::optional<Measurement> previous_measurement;
   };
 
+  /// Requires a higher version. `is_new`: it was assigned after this controller's start or rejoin, unlike a retry's.
+  void change_target(const Setpoint& target, bool is_new);
+  void begin_driving(const Setpoint& target, std::uint8_t absent_mask);
+  /// Returns whether no peer has heard this controller take its target, and missed_version does not cover that.
+  [[nodiscard]] bool is_target_unheard() const;
+  void raise_missed_version(std::uint64_t version) { state_.missed_version = std::max(state_.missed_version, version); }
+  void merge_absences(const ReplicaInput& input);
   void stop_driving();
   /// Also decides what remains of the silent round if a start has just failed.
   void stop_in_isolation();
@@ -172,6 +182,13 @@ class Replica {
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
   bool is_setpoint_required_ = false;
+  /// The peers that are absent from a target taken in this cycle.
+  std::uint8_t absent_peer_mask_ = 0;
+  /// This cycle began with a driving peer's state, and without is_target_unheard().
+  bool was_target_heard_ = false;
+  /// Disks can have been lost, and since then this controller has neither heard three driving peers nor taken a new
+  /// target. An absent peer can then have a committed setpoint that no other controller has.
+  bool may_lack_setpoint_ = true;
   Cycle cycle_ = kNoCycle;
   /// The latest version that this controller has seen in force and synced by a quorum.
   std::uint64_t committed_version_;

@@ -35,7 +35,10 @@ void SetpointServer::serve_frames() {
   // All writes precede all replies, so that a read sees the other gateway's write of the same cycle.
   const Reader<SetpointPoll> polls(participant);
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { apply_poll(poll, info); });
-  if (replica_->get_state().is_driving()) store_->set_setpoint(replica_->get_setpoint());
+  if (const PeerState& state = replica_->get_state(); state.is_driving()) {
+    store_->set_setpoint(state.target);
+    store_->set_absences(state.absent_mask, state.missed_version);
+  }
   store_->submit_writes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
 

@@ -28,6 +28,11 @@ class SetpointStore {
     if (is_new || (synced_version_ != setpoint.version && !is_header_submitted_)) [[unlikely]]
       change_setpoint(setpoint);
   }
+  /// Sets the fields of PeerState with these names. `absent_mask` is written with the setpoint and its commit mark.
+  void set_absences(std::uint8_t absent_mask, std::uint64_t missed_version) {
+    header_.absent_mask = absent_mask;
+    is_header_changed_ |= std::exchange(header_.missed_version, missed_version) != missed_version;
+  }
   /// Records that the latest setpoint given to set_setpoint() is committed. Requires that it is synced.
   void mark_committed() {
     if (!header_.is_committed) [[unlikely]]

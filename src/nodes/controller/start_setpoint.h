@@ -8,7 +8,18 @@
 namespace peerex {
 
 /// Returns the state that a controller publishes after it has booted with `header`.
-[[nodiscard]] PeerState make_boot_state(const StoreHeader& header);
+[[nodiscard]] PeerState make_boot_state(const StoreHeader& header, int controller_index);
+
+/// Returns whether the setpoint with `version` and `absent_mask` is no predecessor of the target of the joining
+/// `state`, and was assigned after it, whatever their versions are.
+[[nodiscard]] inline bool is_target_superseded(const PeerState& state, std::uint64_t version,
+                                               std::uint8_t absent_mask) {
+  return (absent_mask & state.own_mask) != 0 && version > state.missed_version;
+}
+
+/// Returns PeerState::absent_mask of `version`, or 0 unless the joining controllers `present` show that a quorum had
+/// it.
+[[nodiscard]] std::uint8_t find_absent_mask(std::span<const PeerState* const> present, std::uint64_t version);
 
 /// Returns the newest setpoint of the joining controllers `present` that can have been acknowledged. If
 /// `has_witness_round`, the caller has every setpoint that three controllers alone acknowledged from the bridges.

@@ -17,13 +17,19 @@ struct HeaderLayout {
   std::uint16_t format_version = kFormatVersion;
   std::uint16_t has_setpoint = 0;
   std::uint64_t generation = 0;
-  Setpoint setpoint;
+  std::uint64_t version = 0;
+  double value_pu = 0;
+  ControlMode mode : 8 = ControlMode::kVoltage;
+  std::uint64_t missed_version : 56 = 0;
   StoreIdentity identity;
   std::uint64_t epoch = 0;
   std::uint32_t record_count = 0;
   TableState table_state = TableState::kComplete;
   std::uint8_t is_committed = 0;
-  std::array<std::uint8_t, 2> padding{};
+  std::uint8_t absent_mask = 0;
+  std::uint8_t padding = 0;
+
+  [[nodiscard]] Setpoint get_setpoint() const { return {version, value_pu, mode}; }
 };
 
 struct RecordLayout {
@@ -53,29 +59,36 @@ std::optional<Layout> decode_layout(ByteView file, std::size_t offset) {
 std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
   const auto layout = decode_layout<HeaderLayout>(file, offset);
   if (!layout || layout->magic != kStoreMagic || layout->format_version != kFormatVersion ||
-      !is_well_formed(layout->setpoint)) {
+      !is_well_formed(layout->get_setpoint())) {
     return std::nullopt;
   }
   return StoreHeader{layout->identity,
                      layout->generation,
                      layout->epoch,
                      layout->record_count,
-                     layout->has_setpoint != 0 ? std::optional(layout->setpoint) : std::nullopt,
+                     layout->has_setpoint != 0 ? std::optional(layout->get_setpoint()) : std::nullopt,
                      layout->table_state,
-                     layout->is_committed != 0};
+                     layout->is_committed != 0,
+                     layout->absent_mask,
+                     layout->missed_version};
 }
 
 }  // namespace
 
 EncodedHeader encode_header(const StoreHeader& header) {
+  const Setpoint setpoint = header.setpoint.value_or(Setpoint{});
   return encode_layout<EncodedHeader>(HeaderLayout{.has_setpoint = header.setpoint.has_value(),
                                                    .generation = header.generation,
-                                                   .setpoint = header.setpoint.value_or(Setpoint{}),
+                                                   .version = setpoint.version,
+                                                   .value_pu = setpoint.value_pu,
+                                                   .mode = setpoint.mode,
+                                                   .missed_version = header.missed_version,
                                                    .identity = header.identity,
                                                    .epoch = header.epoch,
                                                    .record_count = header.record_count,
                                                    .table_state = header.table_state,
-                                                   .is_committed = header.is_committed});
+                                                   .is_committed = header.is_committed,
+                                                   .absent_mask = header.absent_mask});
 }
 
 EncodedRecord encode_record(const Binding& binding) {

@@ -47,6 +47,9 @@ struct StoreHeader {
   TableState table_state = TableState::kComplete;
   /// `setpoint` was in force and synced by a quorum.
   bool is_committed = false;
+  /// See PeerState.
+  std::uint8_t absent_mask = 0;
+  std::uint64_t missed_version = 0;
 };
 
 struct StoreContent {

@@ -54,6 +54,13 @@ struct PeerState {
   /// Controllers have driven without a gap since before `target` was assigned. A committed setpoint that they lack is
   /// therefore older, even if its version leads plant time and is higher.
   bool is_target_latest = false;
+  /// Bit k: no other controller is known to have heard controller k driving when it took `target`.
+  std::uint8_t absent_mask = 0;
+  /// This controller's bit in `absent_mask`. It is not sent: the receiver derives it from the frame's source.
+  std::uint8_t own_mask = 0;
+  /// No predecessor of `target` above this version was committed with this controller in its `absent_mask`. It is sent
+  /// only while joining.
+  std::uint64_t missed_version = 0;
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "nodes/messages/control_messages.h"
 
@@ -24,8 +25,11 @@ struct PeerStateMessage {
   bool hears_all_peers : 1 = false;
   std::uint8_t missing_sensor_mask_high : 4 = 0;
   std::uint8_t excluded_sensor_mask = 0;
+  /// With `has_missed_version`, the result of encode_missed_version(). No peer uses the command of a joiner.
   float command = 0;
-  std::uint64_t setpoint_version = 0;
+  std::uint64_t setpoint_version : 59 = 0;
+  std::uint64_t has_missed_version : 1 = 0;
+  std::uint64_t absent_mask : kControllersPerUnit = 0;
   double setpoint_pu = 0;
   Cycle regulator_cycle = kNoCycle;
   std::array<float, kRegulatorStateSize> regulator{};
@@ -42,29 +46,45 @@ template <typename Target, typename Source>
   return result;
 }
 
+/// Returns the distance from `missed_version` up to the target's version, rounded down.
+[[nodiscard]] inline float encode_missed_version(const PeerState& state) {
+  return std::nextafter(static_cast<float>(state.target.version - state.missed_version), 0.0F);
+}
+
+/// Returns an upper bound of the sender's `missed_version`, or the version of its target if that is lower.
+[[nodiscard]] inline std::uint64_t decode_missed_version(const PeerStateMessage& message) {
+  const std::uint64_t version = message.setpoint_version;
+  if (message.has_missed_version == 0 || !(message.command > 0)) return version;
+  return message.command < static_cast<double>(version) ? version - static_cast<std::uint64_t>(message.command) : 0;
+}
+
 /// Requires a regulator state that round_state() has rounded. Only `command` loses precision: peers compare it within
 /// a tolerance, and never apply it.
 [[nodiscard]] inline PeerStateMessage encode_peer_state(const PeerState& state) {
-  return PeerStateMessage{.state = state.state,
-                          .is_target_latest = state.is_target_latest,
-                          .is_target_durable = state.is_target_durable,
-                          .missing_sensor_mask_low = static_cast<std::uint8_t>(state.missing_sensor_mask & 0xfU),
-                          .origin = state.origin,
-                          .has_sensor_probation = state.has_sensor_probation,
-                          .has_sensor_vote = state.has_sensor_vote,
-                          .sample_count = state.sample_count,
-                          .mode = state.target.mode,
-                          .hears_all_peers = state.hears_all_peers,
-                          .missing_sensor_mask_high = static_cast<std::uint8_t>(state.missing_sensor_mask >> 4U),
-                          .excluded_sensor_mask = state.excluded_sensor_mask,
-                          .command = static_cast<float>(state.command),
-                          .setpoint_version = state.target.version,
-                          .setpoint_pu = state.target.value_pu,
-                          .regulator_cycle = state.regulator_cycle,
-                          .regulator = convert_components<float>(state.regulator)};
+  const bool has_missed_version = !state.is_driving() && state.missed_version < state.target.version;
+  return PeerStateMessage{
+      .state = state.state,
+      .is_target_latest = state.is_target_latest,
+      .is_target_durable = state.is_target_durable,
+      .missing_sensor_mask_low = static_cast<std::uint8_t>(state.missing_sensor_mask & 0xfU),
+      .origin = state.origin,
+      .has_sensor_probation = state.has_sensor_probation,
+      .has_sensor_vote = state.has_sensor_vote,
+      .sample_count = state.sample_count,
+      .mode = state.target.mode,
+      .hears_all_peers = state.hears_all_peers,
+      .missing_sensor_mask_high = static_cast<std::uint8_t>(state.missing_sensor_mask >> 4U),
+      .excluded_sensor_mask = state.excluded_sensor_mask,
+      .command = has_missed_version ? encode_missed_version(state) : static_cast<float>(state.command),
+      .setpoint_version = state.target.version,
+      .has_missed_version = has_missed_version,
+      .absent_mask = state.absent_mask,
+      .setpoint_pu = state.target.value_pu,
+      .regulator_cycle = state.regulator_cycle,
+      .regulator = convert_components<float>(state.regulator)};
 }
 
-[[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message) {
+[[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message, std::uint8_t own_mask) {
   // If the initialiser omitted any element, even of the padding, GCC would clear the whole result first.
   return {.state = message.state,
           .origin = message.origin,
@@ -77,8 +97,11 @@ template <typename Target, typename Source>
           .hears_all_peers = message.hears_all_peers,
           .is_target_durable = message.is_target_durable,
           .is_target_latest = message.is_target_latest,
+          .absent_mask = static_cast<std::uint8_t>(message.absent_mask),
+          .own_mask = own_mask,
+          .missed_version = decode_missed_version(message),
           .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
-          .command = message.command,
+          .command = message.has_missed_version != 0 ? 0 : message.command,
           .regulator_cycle = message.regulator_cycle,
           .regulator = convert_components<double>(message.regulator)};
 }

@@ -105,7 +105,7 @@ BootStates read_boot_states(const PlantDirectory& directory, const PlantConfig& 
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
       const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
                                             get_store_identity(plant, unit));
-      if (header && header->setpoint) states[unit].push_back(make_boot_state(*header));
+      if (header && header->setpoint) states[unit].push_back(make_boot_state(*header, index));
     }
   }
   return states;
