@@ -282,7 +282,25 @@ struct RecordCopies {
   /// Whether an archive had the record at the end of the previous check.
   bool was_complete = false;
   TimeNs last_report_ns = 0;
+  /// 0 if was_complete.
+  TimeNs first_report_ns = 0;
+  /// When the last copy was wiped, or kNever.
+  TimeNs wipe_ns = 0;
 };
+
+/// Erases each record that still had a copy when its sensor had `retention_count` newer ones.
+void erase_expired_records(std::map<OutcomeKey, RecordCopies>& records, int retention_count) {
+  if (retention_count == 0) return;
+  std::map<NodeId, std::vector<OutcomeKey>> older_keys;
+  for (const auto& [key, copies] : records) {
+    std::vector<OutcomeKey>& keys = older_keys[key.second];
+    if (std::ssize(keys) >= retention_count) {
+      const auto expired = records.find(keys[keys.size() - retention_count]);
+      if (expired->second.wipe_ns > copies.first_report_ns) records.erase(expired);
+    }
+    keys.push_back(key);
+  }
+}
 
 /// Stores the record locations at the end of the run's selected window in `current`. Returns the records that no longer
 /// have a copy, and whose samples precede that window.
@@ -290,32 +308,35 @@ std::map<OutcomeKey, RecordCopies> update_record_locations(const CheckResult& ea
                                                            const StoredRun& run,
                                                            std::span<const ArchiveReport> reports) {
   const FaultTimeline faults(run);
-  const auto get_kept_mask = [&](const ArchiveReport& report) {
-    return find_wipe_time(faults, report) == kNever ? 1U << run.get_layout().get_role_index(report.archive) : 0;
+  const auto get_archive_bit = [&](NodeId archive) { return 1U << run.get_layout().get_role_index(archive); };
+  const auto add_copy = [&](RecordCopies& copies, NodeId archive, TimeNs wipe_ns) {
+    if (wipe_ns == kNever) copies.archive_mask |= get_archive_bit(archive);
+    copies.wipe_ns = std::max(copies.wipe_ns, wipe_ns);
   };
-  std::uint32_t kept_mask = 0;
-  for (const NodeId archive : get_role_nodes(run.get_layout(), NodeRole::kArchive))
-    kept_mask |= get_kept_mask({.archive = archive, .time_ns = earlier.duration_ns});
   std::map<OutcomeKey, RecordCopies> records;
   if (earlier.carried) {
-    for (const CarriedEvidence::RecordLocation& location : earlier.carried->record_locations)
-      records[{location.trigger_cycle, location.sensor}] = {location.archive_mask & kept_mask, true};
+    for (const NodeId archive : get_role_nodes(run.get_layout(), NodeRole::kArchive)) {
+      const TimeNs wipe_ns = find_wipe_time(faults, {.archive = archive, .time_ns = earlier.duration_ns});
+      for (const CarriedEvidence::RecordLocation& location : earlier.carried->record_locations) {
+        RecordCopies& copies = records[{location.trigger_cycle, location.sensor}];
+        copies.was_complete = true;
+        if ((location.archive_mask & get_archive_bit(archive)) != 0) add_copy(copies, archive, wipe_ns);
+      }
+    }
   }
   for (const ArchiveReport& report : reports) {
     if (report.row.stage != RecordStage::kComplete || report.row.trigger_cycle < run.get_plant().timing.first_cycle)
       continue;
     RecordCopies& copies = records[{report.row.trigger_cycle, report.row.sensor}];
-    copies.archive_mask |= get_kept_mask(report);
+    add_copy(copies, report.archive, find_wipe_time(faults, report));
+    if (!copies.was_complete && copies.first_report_ns == 0) copies.first_report_ns = report.time_ns;
     copies.last_report_ns = report.time_ns;
   }
+  erase_expired_records(records, run.get_plant().recorder.retention_count);
   if (current.carried) {
     auto carried = std::make_shared<CarriedEvidence>(*current.carried);
-    const int retention_count = run.get_plant().recorder.retention_count;
-    std::map<NodeId, int> newer_counts;
-    for (const auto& [key, copies] : records) ++newer_counts[key.second];
     for (const auto& [key, copies] : records) {
-      const bool is_expired = --newer_counts[key.second] >= retention_count && retention_count > 0;
-      if (copies.archive_mask != 0 && !is_expired)
+      if (copies.archive_mask != 0)
         carried->record_locations.push_back({key.first, key.second, 0, copies.archive_mask});
     }
     keep_newest(carried->record_locations, kMaxRecordLocationCount);

@@ -241,6 +241,22 @@ TEST(CarriedEvidence, DoesNotCountARecordAsWipedAfterItHasExpired) {
   EXPECT_EQ(check_in_windows(run, {kDurationMs}).metrics.records_lost, 3);
 }
 
+TEST(CarriedEvidence, ComparesAnExpiryWithTheWipesOfTheSameWindow) {
+  for (const auto& [newer_trigger_ms, lost_count] : {std::pair(43'000, 3), {45'500, 3}, {44'500, 0}}) {
+    LongRun run(R"(recorder.retention_count = 1
+                   event = [{at_ms = 44000, type = 'crash', target = 'archive1', disk = 'empty', duration_ms = 10},
+                            {at_ms = 45000, type = 'crash', target = 'archive2', disk = 'empty', duration_ms = 10}])");
+    for (const int trigger_ms : {100, newer_trigger_ms}) {
+      for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+        for (const char* const archive : {"archive1", "archive2"})
+          run.add_complete_record(archive, sensor, trigger_ms, trigger_ms + 50);
+      }
+    }
+    EXPECT_EQ(check_in_windows(run, {22'000, 42'000, kDurationMs}).metrics.records_lost, lost_count)
+        << newer_trigger_ms;
+  }
+}
+
 TEST(CarriedEvidence, TakesTheReasonOfALossThatIsReportedAfterTheLongestLeadIn) {
   LateRecordRun run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 44000}]");
   run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);

@@ -146,13 +146,28 @@ def test_more_sensors_add_no_record_to_a_stored_trigger_while_an_archive_is_down
     with start_plant(*SMALL_PLANT, "--set", "recorder.post_trigger_ms=60000", "--speed", 10) as plant:
         plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
     # No sensor announces the trigger, so only the archive's outcomes can withdraw the rows of the added sensors.
-    scenario = write_scenario(f"event = [{{at_ms = 0, type = 'crash', target = '{archive}'}}]")
-    for path in Path("plant/nodes").glob("u02.s?/spool*.bin"):
-        path.unlink()
+    scenario = write_scenario(f"""
+        start = "cold"
+        event = [{{at_ms = 0, type = "crash", target = ["{archive}", "u02.s*"]}}]""")
     with start_plant(scenario, *SMALL_PLANT, *SHORT_RECORDS, "--set", "plant.sensors_per_unit=8",
                      "--speed", 10) as plant:
         plant.wait_for_time(3000)
-        assert [record["reason"] for record in list_records(plant)] == ["source_restarted"] * 6
+        assert [record["reason"] for record in list_records(plant)] == ["source_unreachable"] * 6
+
+
+# Each run is its sensors_per_unit, its retention_count and its number of triggers.
+@pytest.mark.parametrize("runs, record_count", [([(4, 0, 2), (6, 0, 1), (6, 2, 0)], 10),
+                                                ([(6, 0, 1), (4, 0, 1), (4, 0, 1), (6, 1, 0)], 6)])
+def test_later_retention_adds_no_record_of_a_sensor_that_the_trigger_lacked(runs, record_count):
+    for sensor_count, retention_count, trigger_count in runs:
+        with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", f"plant.sensors_per_unit={sensor_count}",
+                         "--set", f"recorder.retention_count={retention_count}", "--speed", 10) as plant:
+            for _ in range(trigger_count):
+                plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
+            advance_time(plant, 2000)
+            states = [record["state"] for record in list_records(plant)]
+            plant.run_command("down")
+    assert states == ["complete"] * record_count
 
 
 def store_expiring_records():

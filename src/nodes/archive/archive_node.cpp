@@ -189,20 +189,15 @@ class ArchiveNode final : public Node {
     return is_settled;
   }
 
-  /// Returns whether `key`'s trigger is of an earlier run, and has expired for every sensor that has records of such a
-  /// run. No entry then says how many sensors it had.
+  /// Returns whether `key`'s trigger is of an earlier run, and has expired. No entry then says how many sensors it had,
+  /// so the first sensor decides, which every run has.
   [[nodiscard]] bool has_earlier_trigger_expired(RecordKey key) {
     if (key.trigger_cycle >= first_cycle_) return false;
-    const Catalog::RecordMap& records = catalog_.get_records();
     for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
-      const bool was_added =
-          key.sensor_index > 0 && records.lower_bound({key.unit, key.sensor_index, 0, kNoCycle}) ==
-                                      records.lower_bound({key.unit, key.sensor_index, 0, first_cycle_});
-      if (was_added) continue;
-      if (catalog_.find_record(key) != nullptr || !is_superseded(records, key, RecordStage::kLost, retention_count_))
-        return false;
+      if (catalog_.find_record(key) != nullptr) return false;
     }
-    return true;
+    key.sensor_index = 0;
+    return is_superseded(catalog_.get_records(), key, RecordStage::kLost, retention_count_);
   }
 
   /// Returns whether either archive has an outcome of `key`'s trigger for any sensor.
