@@ -36,9 +36,9 @@ check of a run that a later state lacks. What remains, by B's fate:
 | B | Result | Why |
 |---|---|---|
 | Returns with a later check of a run that the others list | The verdict is restored | |
-| Returns with runs that contradict theirs | It exits with 2 and keeps its `runs.json` | One number would name two runs, which clients have both seen |
+| Returns with runs that contradict theirs | It exits with 2, and the others keep its verdicts and triggers | One number would name two runs, which clients have both seen |
 | Never returns, or without its disk | Its knowledge is lost; a run that the others list as unchecked gives `no_verdict`, not `pass` | It is on no disk that can be read |
-| Returns with a trigger that no archive or spool has | The trigger is lost | Not repaired: the state does not tell a forgotten trigger from one that was removed after its outcome |
+| Returns with a trigger that no archive or spool has | The trigger is restored | `snapshot-loses-triggers-of-absent-host.md` |
 
 ## Cost
 

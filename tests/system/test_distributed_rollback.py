@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
 from program import run_peerex, wait_until
-from test_distributed_host_faults import TIMEOUT_S, stop_plant, wait_for_run
+from test_distributed_host_faults import TIMEOUT_S, list_states, stop_plant, wait_for_run
 from test_distributed_membership import THREE_HOSTS
+from test_distributed_records import advance_plant, inject_fault
 
 # Host e has only an archive, so the plant passes without it.
 FIVE_HOSTS = {**SHARES, "d": "racks = [4]", "e": 'nodes = ["archive1"]'}
@@ -122,10 +123,12 @@ def test_host_that_missed_the_rollback_of_a_majority_erases_no_breach(lost_branc
         hosts.kill_host("e")
         restore_directory("e")
         restart_hosts(hosts, "e")
-        wait_until(lambda: hosts.processes["e"].poll() is not None or read_verdict("b") != "outside", TIMEOUT_S)
+        wait_until(lambda: hosts.processes["e"].poll() is not None or read_verdict("b") != "outside"
+                   or "has its simulator" in Path("e.log").read_text(), TIMEOUT_S)
         assert_down_reports_breach()
-        assert hosts.processes["e"].wait(TIMEOUT_S) == 2
-        assert "restored from a backup without it" in Path("e.log").read_text()
+        # Only runs that contradict those of the others exclude the host.
+        assert hosts.processes["e"].wait(TIMEOUT_S) == (2 if lost_branch == "runs" else 1)
+        assert ("restored from a backup without it" in Path("e.log").read_text()) == (lost_branch == "runs")
 
 
 def assert_host_waits(hosts, names, absent_name):
@@ -176,6 +179,61 @@ def test_snapshot_loses_no_breach_that_only_an_absent_host_knows(loses_disk):
         hosts.start_hosts("b")
         wait_for_run(hosts, 2)
         assert_down_reports_breach()
+
+
+@pytest.mark.parametrize("lost_branch", ["lower_version", "higher_version", "other_run"])
+def test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach(lost_branch):
+    trigger_count = 12 if lost_branch == "higher_version" else 1
+    with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
+        hosts.start_hosts(*THREE_HOSTS)
+        load = wait_for_run(hosts)
+        save_directory("a", is_snapshot=True)
+        hosts.kill_host("c")
+        if lost_branch == "other_run":
+            hosts.kill_host("a")
+            Path("c").rename("c.saved")
+            restart_hosts(hosts, "a", "c")
+            wait_for_run(hosts, 2)
+            hosts.kill_host("c")
+            restore_directory("c")
+        simulator_host = load.wait_for_document("status")["run"]["simulator_host"]
+        # No archive and no spool has the triggers.
+        inject_fault("crash", "archive*")
+        inject_fault("disk_fault", "u01.s*", "mode=full")
+        inject_fault("pause", "u01.c*", "duration_ms=50")
+        for _ in range(trigger_count):
+            advance_plant(load, 200)
+            inject_fault("trigger_record", "u01")
+        hosts.signal_host(simulator_host, signal.SIGTERM)
+        hosts.processes[simulator_host].wait(TIMEOUT_S)
+        wait_until(lambda: read_verdict("b") == "outside", TIMEOUT_S)
+        for name in "ab":
+            hosts.kill_host(name)
+
+        restore_directory("a")
+        # An empty directory lets the run start at once. Host b's own returns later.
+        Path("b").rename("b.saved")
+        restart_hosts(hosts, *THREE_HOSTS)
+        assert list_states(wait_for_run(hosts, 2)) == []
+        # Each registration is a new version.
+        for _ in range(3 if lost_branch == "lower_version" else 0):
+            hosts.kill_host("b")
+            restart_hosts(hosts, "b")
+            wait_for_log("b", "has its simulator")
+        hosts.kill_host("b")
+        restore_directory("b")
+        restart_hosts(hosts, "b")
+        if lost_branch == "other_run":
+            assert hosts.processes["b"].wait(TIMEOUT_S) == 2
+            hosts.kill_host("b", loses_disk=True)
+            restart_hosts(hosts, "b")
+        wait_until(lambda: list_states(load) == ["lost"] * 6 * trigger_count, TIMEOUT_S)
+        document = json.loads(Path("b/runs.json").read_text())
+        assert "outside" in (document["earlier_verdict"], document["runs"][0]["intervals"][0]["verdict"])
+        stop_plant(hosts)
+        assert not list(Path().glob("?/operator/agreement.boot"))
+        hosts.start_hosts(*THREE_HOSTS)
+        assert list_states(wait_for_run(hosts, 3)) == ["lost"] * 6 * trigger_count
 
 
 def test_rack_that_missed_a_change_of_setpoint_and_limits_returns():

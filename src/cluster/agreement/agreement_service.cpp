@@ -121,6 +121,11 @@ void AgreementService::withdraw_proposal() {
   agreement_.withdraw_proposal();
 }
 
+std::map<HostId, std::string> AgreementService::take_diverged_values() {
+  const std::unique_lock lock = lock_agreement();
+  return agreement_.take_diverged_values();
+}
+
 void AgreementService::serve_messages(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const std::optional<HostMessage> message = network_.receive_message(stream_, kReceiveTimeoutNs);

@@ -48,6 +48,7 @@ class AgreementService {
   /// See Agreement. Waits for this host's disk, but not for other hosts.
   void propose_value(std::uint64_t base_version, std::string value);
   void withdraw_proposal();
+  [[nodiscard]] std::map<HostId, std::string> take_diverged_values();
 
  private:
   void serve_messages(const std::stop_token& stop);

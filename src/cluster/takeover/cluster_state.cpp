@@ -2,17 +2,23 @@
 
 #include "cluster/agreement/message_codec.h"
 #include "core/error.h"
+#include "core/random.h"
 
 namespace peerex {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEntry, number, owner, owner_boot_id, stop_count, first_cycle, cycle_limit,
-                                   checked_cycle_count, verdict, has_finished, has_unchecked_end, earlier_verdict)
+// A state of release 0.2.0 lacks trigger_change_count, restored_triggers and merged_state_hashes.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunEntry, number, owner, owner_boot_id, stop_count, first_cycle,
+                                                cycle_limit, checked_cycle_count, verdict, has_finished,
+                                                has_unchecked_end, earlier_verdict, trigger_change_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostEntry, boot_id, stop_count, has_initial_files)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, identifier, hosts, runs, triggers, stop_count, is_stop_requested)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, identifier, hosts, runs, triggers, stop_count,
+                                                is_stop_requested, restored_triggers, merged_state_hashes)
 
 namespace {
 
 constexpr int kFormatVersion = 1;
+
+std::uint64_t compute_state_hash(const ClusterState& state) { return derive_seed(0, encode_cluster_state(state)); }
 
 }  // namespace
 
@@ -38,6 +44,25 @@ bool have_states_diverged(std::string_view earlier, std::string_view later) {
     const auto other = std::ranges::find(runs, run.number, &RunEntry::number);
     return other != runs.end() && other->owner_boot_id != run.owner_boot_id;
   });
+}
+
+bool has_merged_state(const ClusterState& state, const ClusterState& discarded_state) {
+  return std::ranges::count(state.merged_state_hashes, compute_state_hash(discarded_state)) > 0;
+}
+
+void merge_discarded_state(ClusterState& state, const ClusterState& discarded_state) {
+  const auto first_run = std::ranges::find(state.runs, state.stop_count, &RunEntry::stop_count);
+  if (first_run == state.runs.end() || has_merged_state(state, discarded_state)) return;
+  for (const RunEntry& run : discarded_state.runs) {
+    if (run.stop_count == discarded_state.stop_count &&
+        std::ranges::none_of(state.runs, [&](const RunEntry& other) { return run.is_same_run(other); }))
+      first_run->earlier_verdict = combine_verdicts(first_run->earlier_verdict, run.get_total_verdict());
+  }
+  std::ranges::copy(discarded_state.triggers, std::back_inserter(state.restored_triggers));
+  std::ranges::copy(discarded_state.restored_triggers, std::back_inserter(state.restored_triggers));
+  std::vector<std::uint64_t>& hashes = state.merged_state_hashes;
+  if (hashes.size() == ClusterState::kMaxMergedStateCount) hashes.erase(hashes.begin());
+  hashes.push_back(compute_state_hash(discarded_state));
 }
 
 std::string encode_cluster_state(const ClusterState& state) {

@@ -24,8 +24,13 @@ struct RunEntry {
   bool has_unchecked_end = false;
   /// Of the runs with the same stop_count that ClusterState::runs no longer lists; see combine_verdicts().
   Verdict earlier_verdict = Verdict::kNotExercised;
+  /// How often the run has changed ClusterState::triggers. It decreases only in a rollback.
+  std::uint64_t trigger_change_count = 0;
 
   bool operator==(const RunEntry&) const = default;
+  [[nodiscard]] bool is_same_run(const RunEntry& other) const {
+    return number == other.number && owner_boot_id == other.owner_boot_id;
+  }
   [[nodiscard]] bool is_checked() const { return has_finished && !has_unchecked_end; }
   /// Includes earlier_verdict, and kNoVerdict for the unchecked rest of the run.
   [[nodiscard]] Verdict get_total_verdict() const;
@@ -45,6 +50,7 @@ struct HostEntry {
 /// The value on which a majority of a running plant's hosts agrees.
 struct ClusterState {
   static constexpr std::size_t kMaxRunCount = 64;
+  static constexpr std::size_t kMaxMergedStateCount = 64;
 
   /// PlantConfig::identifier.
   std::int64_t identifier = 0;
@@ -57,6 +63,10 @@ struct ClusterState {
   /// How often `peerex down` has stopped the plant.
   std::uint64_t stop_count = 0;
   bool is_stop_requested = false;
+  /// The triggers of states that a rollback has discarded, until a simulator has added them to its own.
+  std::vector<std::pair<UnitId, Cycle>> restored_triggers;
+  /// The hashes of the newest such states, so that none is merged twice.
+  std::vector<std::uint64_t> merged_state_hashes;
 
   bool operator==(const ClusterState&) const = default;
   /// Returns 0 before the first run.
@@ -68,6 +78,12 @@ struct ClusterState {
 
 /// Returns whether no sequence of proposals leads from the encoded state `earlier` to `later`, judged by their runs.
 [[nodiscard]] bool have_states_diverged(std::string_view earlier, std::string_view later);
+
+/// Returns whether merge_discarded_state() has nothing more to add to `state`.
+[[nodiscard]] bool has_merged_state(const ClusterState& state, const ClusterState& discarded_state);
+/// Adds the triggers of a state that a rollback has discarded, and the verdict of its runs that `state` lacks and no
+/// `down` has reported. Does nothing between a `down` and the next run, since no run could hold that verdict.
+void merge_discarded_state(ClusterState& state, const ClusterState& discarded_state);
 
 [[nodiscard]] std::string encode_cluster_state(const ClusterState& state);
 /// No bytes are a new plant. Throws InputError if they have another format.

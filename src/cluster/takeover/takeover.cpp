@@ -8,16 +8,37 @@ namespace {
 
 /// Returns whether both entries are of one run, and `entry` has the later check.
 bool has_later_check(const RunEntry& entry, const RunEntry& other) {
-  return entry.number == other.number && entry.owner_boot_id == other.owner_boot_id &&
-         std::pair(entry.has_finished, entry.checked_cycle_count) >
-             std::pair(other.has_finished, other.checked_cycle_count);
+  return entry.is_same_run(other) && std::pair(entry.has_finished, entry.checked_cycle_count) >
+                                         std::pair(other.has_finished, other.checked_cycle_count);
+}
+
+bool has_later_triggers(const RunEntry& entry, const RunEntry& other) {
+  return entry.is_same_run(other) && entry.trigger_change_count > other.trigger_change_count;
 }
 
 }  // namespace
 
 void Takeover::set_agreed_state(ClusterState state) {
-  forgotten_checks_.insert(forgotten_checks_.end(), state_.runs.begin(), state_.runs.end());
-  state_ = std::move(state);
+  const ClusterState earlier_state = std::exchange(state_, std::move(state));
+  std::erase_if(discarded_states_, [&](const ClusterState& other) { return has_merged_state(state_, other); });
+  if (std::ranges::find_first_of(earlier_state.runs, state_.runs, has_later_triggers) != earlier_state.runs.end())
+    add_discarded_state(earlier_state);
+  update_forgotten_checks(earlier_state);
+}
+
+void Takeover::add_diverged_state(const ClusterState& state) {
+  add_discarded_state(state);
+  update_forgotten_checks(state);
+}
+
+void Takeover::add_discarded_state(const ClusterState& state) {
+  if (discarded_states_.size() < ClusterState::kMaxMergedStateCount && !has_merged_state(state_, state) &&
+      std::ranges::count(discarded_states_, state) == 0)
+    discarded_states_.push_back(state);
+}
+
+void Takeover::update_forgotten_checks(const ClusterState& earlier_state) {
+  forgotten_checks_.insert(forgotten_checks_.end(), earlier_state.runs.begin(), earlier_state.runs.end());
   std::erase_if(forgotten_checks_, [&](const RunEntry& entry) {
     return std::ranges::none_of(state_.runs, [&](const RunEntry& run) { return has_later_check(entry, run); });
   });
@@ -79,6 +100,7 @@ HostReport Takeover::make_report() const {
 std::optional<ClusterState> Takeover::make_proposal(Cycle clock_cycle) const {
   ClusterState next = state_;
   restore_forgotten_checks(next);
+  for (const ClusterState& state : discarded_states_) merge_discarded_state(next, state);
   if (!is_registered()) {
     if (next.hosts.empty()) next.identifier = options_.identifier;
     next.hosts.resize(options_.quorum.host_count);
@@ -145,6 +167,15 @@ RunProgress& Takeover::begin_run() {
   const RunEntry& run = state_.runs.back();
   if (first_run_ == 0) first_run_ = run.number;
   return progress_ = {.number = run.number, .cycle = run.first_cycle, .triggers = state_.triggers};
+}
+
+std::vector<std::pair<UnitId, Cycle>> Takeover::adopt_restored_triggers() {
+  std::vector<std::pair<UnitId, Cycle>> triggers;
+  for (const auto& trigger : state_.restored_triggers) {
+    if (progress_.adopted_triggers.insert(trigger).second) triggers.push_back(trigger);
+  }
+  progress_.triggers.insert(progress_.triggers.end(), triggers.begin(), triggers.end());
+  return triggers;
 }
 
 bool Takeover::is_registered() const {
@@ -221,7 +252,9 @@ void Takeover::merge_progress(ClusterState& state) const {
   run->has_unchecked_end = progress_.has_unchecked_end;
   if (progress_.has_finished) run->cycle_limit = progress_.cycle;
   if (run->number != state.get_run_number()) return;
-  state.triggers = progress_.triggers;
+  if (std::exchange(state.triggers, progress_.triggers) != progress_.triggers) ++run->trigger_change_count;
+  std::erase_if(state.restored_triggers,
+                [&](const auto& trigger) { return progress_.adopted_triggers.contains(trigger); });
   if (!progress_.has_finished && progress_.cycle + kCycleLease / 2 >= run->cycle_limit)
     run->cycle_limit = progress_.cycle + kCycleLease;
 }

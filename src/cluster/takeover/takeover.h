@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/agreement/quorum.h"
 #include "cluster/takeover/cluster_state.h"
@@ -47,6 +48,8 @@ struct RunProgress {
   bool has_finished = false;
   bool has_unchecked_end = false;
   std::vector<std::pair<UnitId, Cycle>> triggers;
+  /// All that Takeover::adopt_restored_triggers() has returned in this run.
+  std::set<std::pair<UnitId, Cycle>> adopted_triggers;
 };
 
 /// One process's part in deciding who simulates a running plant; see docs/distributed-plant.md. It does no I/O.
@@ -84,6 +87,8 @@ class Takeover {
   Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}
 
   void set_agreed_state(ClusterState state);
+  /// Proposes the checks, verdicts and triggers of a peer's state whose runs contradict the agreed ones.
+  void add_diverged_state(const ClusterState& state);
   void add_report(HostId sender, const HostReport& report);
   /// Call it often. `live_hosts` are this host and those that the failure detector hears. `unstable_hosts` have
   /// HostStatus::is_connection_unstable.
@@ -111,6 +116,10 @@ class Takeover {
   [[nodiscard]] bool has_lost_owner() const;
   /// Returns whether each live peer has learned of the stop, and no other can still be connecting.
   [[nodiscard]] bool have_peers_stopped() const;
+  /// Returns whether a state was agreed after this process's boot that lacks nothing of the earlier ones.
+  [[nodiscard]] bool has_merged_earlier_states() const {
+    return is_registered() && forgotten_checks_.empty() && discarded_states_.empty();
+  }
 
   void confirm_initial_files() { has_initial_files_ = true; }
   /// Call it when kServe begins, and with 0 when it has ended.
@@ -118,6 +127,8 @@ class Takeover {
   /// Call it when kSimulate begins. Keep the result current until its has_finished is set.
   RunProgress& begin_run();
   [[nodiscard]] RunProgress& get_progress() { return progress_; }
+  /// Moves the new entries of ClusterState::restored_triggers to this run's triggers, and returns them.
+  [[nodiscard]] std::vector<std::pair<UnitId, Cycle>> adopt_restored_triggers();
   /// Lets another host take over, although this one still checks its run.
   void abandon_run() { abandoned_run_ = std::max(abandoned_run_, progress_.number); }
   /// Abandons this host's run if the live hosts without `stalled_hosts`, whose connections carry no data, are no
@@ -142,6 +153,8 @@ class Takeover {
   /// Returns this host, and the peers that request the next run.
   [[nodiscard]] HostSet find_requesters() const;
   [[nodiscard]] bool should_start_run() const;
+  void add_discarded_state(const ClusterState& state);
+  void update_forgotten_checks(const ClusterState& earlier_state);
   void merge_progress(ClusterState& state) const;
   void restore_forgotten_checks(ClusterState& state) const;
   void append_run(ClusterState& state, Cycle clock_cycle) const;
@@ -153,6 +166,8 @@ class Takeover {
   /// Entries of earlier states with a later check than state_ has. That happens only after a host's disk was rolled
   /// back.
   std::vector<RunEntry> forgotten_checks_;
+  /// The states with triggers or runs that state_ lacks for that reason.
+  std::vector<ClusterState> discarded_states_;
   HostSet live_hosts_;
   HostSet unstable_hosts_;
   /// The newest of each live peer.

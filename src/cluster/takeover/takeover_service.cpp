@@ -19,9 +19,21 @@ struct ReportDatagram {
   std::uint64_t listen_address = 0;
 };
 
+std::uint64_t read_run_number(std::string_view encoded_state) {
+  return decode_cluster_state(encoded_state).get_run_number();
+}
+
 HostIncarnation read_boot_id(HostId host, std::string_view encoded_state) {
   const std::vector<HostEntry> hosts = decode_cluster_state(encoded_state).hosts;
   return host < hosts.size() ? hosts[host].boot_id : 0;
+}
+
+/// Keeps the link of an earlier boot. Creates none if `file` is missing or the file system refuses it.
+AgreementFile link_boot_file(const AgreementFile& file) {
+  AgreementFile boot_file{std::filesystem::path(file.path).replace_extension(".boot"), file.subject};
+  std::error_code error;
+  create_hard_link(file.path, boot_file.path, error);
+  return boot_file;
 }
 
 }  // namespace
@@ -31,10 +43,12 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
       options_(std::move(options)),
       file_{options_.state_path, "running plant"},
       boot_state_(file_.load_state()),
+      boot_file_(link_boot_file(file_)),
       agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, boot_state_,
                  {.read_identifier = [](std::string_view value) -> std::uint64_t {
                     return decode_cluster_state(value).identifier;
                   },
+                  .read_generation = read_run_number,
                   .have_diverged = have_states_diverged,
                   .read_own_incarnation = std::bind_front(read_boot_id, network.get_own_id()),
                   .mismatch_message = fmt::format("{} belongs to another plant than that of a majority of the hosts, "
@@ -77,11 +91,16 @@ std::map<HostId, std::uint32_t> TakeoverService::get_listen_addresses() {
 }
 
 void TakeoverService::run_thread(const std::stop_token& stop) try {
+  if (const std::optional<AcceptorState> state = boot_file_.load_state(); state && boot_state_)
+    access_takeover(
+        [&](Takeover& takeover) { takeover.set_agreed_state(decode_cluster_state(state->decision.value)); });
   // A peer's state may have replaced it already, and lack some of its checks.
   if (boot_state_) update_takeover(boot_state_->decision, read_monotonic_clock_ns());
   while (!stop.stop_requested()) {
-    const Decision decision = agreement_.wait_for_decision(version_, kUpdateIntervalNs).decision;
+    const Decision decision = agreement_.wait_for_decision(decision_.version, kUpdateIntervalNs).decision;
     update_takeover(decision, read_monotonic_clock_ns());
+    for (const auto& entry : agreement_.take_diverged_values())
+      access_takeover([&](Takeover& takeover) { takeover.add_diverged_state(decode_cluster_state(entry.second)); });
   }
 } catch (...) {
   const std::scoped_lock lock(mutex_);
@@ -91,7 +110,8 @@ void TakeoverService::run_thread(const std::stop_token& stop) try {
 
 void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
   std::optional<ClusterState> state;
-  if (std::exchange(version_, decision.version) != decision.version) {
+  if (decision_ != decision) {
+    decision_ = decision;
     state = decode_cluster_state(decision.value);
     proposal_ns_.reset();
   }
@@ -115,9 +135,11 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
   options_.on_lease(lease_.get_end_ns());
   send_reports(now_ns);
   const std::optional<ClusterState> proposal = takeover_.make_proposal(options_.get_clock_cycle());
+  const bool has_merged_earlier_states = takeover_.has_merged_earlier_states();
   lock.unlock();
   change_.notify_all();
 
+  if (std::error_code error; state && has_merged_earlier_states) remove(boot_file_.path, error);
   update_proposal(proposal, now_ns);
   if (state) options_.on_state(*state);
 }
@@ -151,7 +173,7 @@ void TakeoverService::update_proposal(const std::optional<ClusterState>& proposa
   // The cycles in a proposal change with every call, and each new proposal starts a new ballot.
   if (proposal_ns_ && now_ns < *proposal_ns_ + 2 * network_.get_placement().failure_timeout_ns) return;
   proposal_ns_ = now_ns;
-  agreement_.propose_value(version_, encode_cluster_state(*proposal));
+  agreement_.propose_value(decision_.version, encode_cluster_state(*proposal));
 }
 
 }  // namespace peerex

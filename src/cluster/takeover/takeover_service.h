@@ -56,6 +56,9 @@ class TakeoverService {
   Options options_;
   AgreementFile file_;
   std::optional<AcceptorState> boot_state_;
+  /// A hard link to file_ as of a boot, until Takeover::has_merged_earlier_states(). A peer's state replaces file_
+  /// before that, and lacks what only this host knows after a rollback.
+  AgreementFile boot_file_;
   AgreementService agreement_;
 
   std::mutex mutex_;
@@ -66,8 +69,8 @@ class TakeoverService {
   std::exception_ptr error_;
 
   // Only the thread uses these.
-  std::uint64_t version_ = 0;
-  /// When the proposal for the successor of version_ was made.
+  Decision decision_;
+  /// When the proposal for the successor of decision_ was made.
   std::optional<TimeNs> proposal_ns_;
   HostReport sent_report_;
   TimeNs next_report_ns_ = 0;

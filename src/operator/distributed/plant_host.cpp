@@ -401,7 +401,8 @@ class PlantHost {
                   return is_leaving() || takeover_.access_takeover(is_stop_agreed) ? std::nullopt
                                                                                    : std::optional(majority_cycle_);
                 },
-            .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number)},
+            .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number),
+                         [this] { return takeover_.access_takeover(&Takeover::adopt_restored_triggers); }},
             .checks = {.fetch_records = std::bind_front(&PlantHost::fetch_checked_records, this, run),
                        .on_findings = [this](const CheckResult& result) { record_findings(result, false, false); }}};
   }

@@ -130,7 +130,12 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   TriggerJournal triggers(directory, plant, hooks.triggers);
   for (const RecordObservation& report : triggers.list_unarchived_records())
     unarchived_index.add_observation(kNoNode, report);
+  const auto add_record_observation = [&](NodeId reporter, const RecordObservation& observation) {
+    if (unarchived_index.add_observation(reporter, observation)) triggers.add_unarchived_trigger(observation);
+    triggers.add_observation(observation);
+  };
   const auto write_record_files = [&] {
+    for (const RecordObservation& report : triggers.take_restored_records()) add_record_observation(kNoNode, report);
     if (hooks.triggers.store_triggers)
       triggers.set_unreplicated_triggers(unarchived_index.list_unreplicated_triggers());
     try_write(options, [&] { triggers.write_changes(); });
@@ -145,10 +150,7 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   bool is_cut_off = false;
 
   SimulationOptions& simulation = options.simulation;
-  simulation.on_record_observation = [&](NodeId reporter, const RecordObservation& observation) {
-    if (unarchived_index.add_observation(reporter, observation)) triggers.add_unarchived_trigger(observation);
-    triggers.add_observation(observation);
-  };
+  simulation.on_record_observation = add_record_observation;
   simulation.on_disk_loss = [&](NodeId node) {
     const std::vector<RecordObservation> reports = unarchived_index.add_erased_records(node);
     for (const RecordObservation& report : reports) triggers.add_unarchived_trigger(report);

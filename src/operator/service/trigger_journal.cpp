@@ -43,13 +43,25 @@ std::vector<RecordObservation> TriggerJournal::list_unarchived_records() const {
   const std::scoped_lock lock(mutex_);
   std::vector<RecordObservation> reports;
   for (const Slot& slot : slots_) {
-    if (!is_used(slot) || slot.unit >= plant_.layout.unit_count) continue;
-    for (std::uint16_t index = 0; index < plant_.layout.sensors_per_unit; ++index) {
-      reports.push_back(
-          make_loss_report(plant_.layout, {slot.unit, index, 0, slot.trigger_cycle}, RecordLossReason::kNotArchived));
-    }
+    if (is_used(slot)) append_loss_reports({slot.unit, slot.trigger_cycle}, reports);
   }
   return reports;
+}
+
+std::vector<RecordObservation> TriggerJournal::take_restored_records() {
+  std::vector<RecordObservation> reports;
+  if (!replication_.adopt_restored_triggers) return reports;
+  const std::scoped_lock lock(mutex_);
+  for (const Trigger& trigger : replication_.adopt_restored_triggers()) append_loss_reports(trigger, reports);
+  has_changed_ |= !reports.empty();
+  return reports;
+}
+
+void TriggerJournal::append_loss_reports(const Trigger& trigger, std::vector<RecordObservation>& reports) const {
+  const auto [unit, cycle] = trigger;
+  if (unit >= plant_.layout.unit_count) return;
+  for (std::uint16_t index = 0; index < plant_.layout.sensors_per_unit; ++index)
+    reports.push_back(make_loss_report(plant_.layout, {unit, index, 0, cycle}, RecordLossReason::kNotArchived));
 }
 
 void TriggerJournal::add_observation(const RecordObservation& observation) {

@@ -17,6 +17,8 @@ struct TriggerReplication {
   std::vector<Trigger> initial_triggers;
   /// Makes all of the journal's triggers durable, or throws std::system_error. If unset, the journal uses its file.
   std::function<void(const std::vector<Trigger>&)> store_triggers;
+  /// Returns the triggers that a rollback had discarded and that a host has restored since the last call. May be null.
+  std::function<std::vector<Trigger>()> adopt_restored_triggers;
 };
 
 /// Stores each trigger that a client was told of, until an archive has an outcome of it. The nodes take tens of
@@ -28,6 +30,9 @@ class TriggerJournal {
 
   /// Returns a not_archived report for each record of each stored trigger.
   [[nodiscard]] std::vector<RecordObservation> list_unarchived_records() const;
+  /// Returns such reports for TriggerReplication::adopt_restored_triggers(). The next write_changes() keeps only the
+  /// triggers that were passed to add_unarchived_trigger().
+  [[nodiscard]] std::vector<RecordObservation> take_restored_records();
 
   void add_observation(const RecordObservation& observation);
   /// Adds the unit's trigger that covers an event in `cycle`. Returns false if no node has accepted one yet.
@@ -53,6 +58,7 @@ class TriggerJournal {
 
   [[nodiscard]] static Slot make_slot(const Trigger& trigger);
   [[nodiscard]] static bool is_used(const Slot& slot);
+  void append_loss_reports(const Trigger& trigger, std::vector<RecordObservation>& reports) const;
   /// Evicts the oldest trigger only if the journal has all that UnarchivedIndex can list. Requires mutex_.
   void insert_trigger(const Trigger& trigger);
 

@@ -306,6 +306,35 @@ TEST(Takeover, ProposesACheckAgainThatALaterStateLacks) {
   EXPECT_FALSE(peer.make_proposal(0));
 }
 
+TEST(Takeover, RestoresATriggerOnceAndOnlyAfterARollback) {
+  SimulatedHosts hosts(3, 1);
+  hosts.run_for(5 * kSecond);
+  const ClusterState rolled_back_state = hosts.get_takeover(1).get_state();
+  const std::vector<std::pair<UnitId, Cycle>> triggers{{1, 77}};
+  hosts.get_takeover(0).get_progress().triggers = triggers;
+  hosts.run_for(kSecond);
+  Takeover peer = hosts.get_takeover(1);
+  hosts.get_takeover(0).get_progress().triggers.clear();
+  hosts.run_for(kSecond);
+  EXPECT_TRUE(hosts.get_takeover(1).get_state().merged_state_hashes.empty());
+
+  const ClusterState discarded_state = peer.get_state();
+  peer.set_agreed_state(rolled_back_state);
+  EXPECT_FALSE(peer.has_merged_earlier_states());
+  const ClusterState proposal = peer.make_proposal(0).value();
+  EXPECT_EQ(proposal.restored_triggers, triggers);
+
+  Takeover owner = hosts.get_takeover(0);
+  owner.set_agreed_state(proposal);
+  EXPECT_EQ(owner.adopt_restored_triggers(), triggers);
+  EXPECT_TRUE(owner.adopt_restored_triggers().empty());
+  peer.set_agreed_state(owner.make_proposal(0).value());
+  EXPECT_EQ(peer.get_state().triggers, triggers);
+  EXPECT_TRUE(peer.get_state().restored_triggers.empty());
+  peer.add_diverged_state(discarded_state);
+  EXPECT_TRUE(peer.has_merged_earlier_states());
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
