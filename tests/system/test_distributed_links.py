@@ -20,7 +20,7 @@ def hosts():
 
 def start_plant(hosts):
     hosts.start_hosts(*SHARES)
-    wait_until(lambda: read_status(hosts)["plant_ms"] > 300, TIMEOUT_S)
+    wait_until(lambda: read_current_setpoint(hosts) and read_status(hosts)["plant_ms"] > 300, TIMEOUT_S)
 
 
 def read_status(hosts, gateway_index=0):
@@ -29,8 +29,6 @@ def read_status(hosts, gateway_index=0):
 
 @pytest.mark.parametrize("name", ["a", "b"])
 def test_link_with_an_mtu_of_576_fails_no_host(hosts, name):
-    # No host may fail, also on a loaded machine.
-    hosts.failure_timeout_ms = 10_000
     start_plant(hosts)
     hosts.proxy.host_mtus = {name: 576}
     run_peerex("fault", "trigger_record", "u01", "--directory", "a")
@@ -44,8 +42,8 @@ def test_simulator_whose_link_drops_full_segments_is_replaced(hosts):
     start_plant(hosts)
     hosts.proxy.host_mtus = {"a": 500}
     wait_until(lambda: len(read_runs("b")) > 1, TIMEOUT_S)
-    wait_until(lambda: (status := read_status(hosts, 1))["run"]["number"] >= 2 and status["plant_ms"] > 300, TIMEOUT_S)
-    assert read_runs("b")[1]["simulator_host"] != "a"
+    wait_until(lambda: (status := read_status(hosts, 1))["run"]["number"] == 2 and status["plant_ms"] > 300, TIMEOUT_S)
+    assert read_runs("b")[-1]["simulator_host"] != "a"
     run_peerex("setpoint", "u01", 1.002, "--directory", "b")
     # Host a cannot report the check of its run.
     run_peerex("down", "--directory", "b", expected_status=3, timeout_s=TIMEOUT_S)
@@ -58,7 +56,7 @@ def test_down_ends_the_run_while_the_link_of_a_rack_drops_full_segments(hosts):
     hosts.proxy.host_mtus = {"b": 500}
     wait_until(lambda: Path("a.log").read_text().count("host b failed") >= 2, TIMEOUT_S)
     # Host b is the first choice for the spool's replicas, whose segments then block its session.
-    subprocess.run([PROGRAM, "fault", "trigger_record", "u01", "--directory", "a"], timeout=TIMEOUT_S)
+    run_peerex("fault", "trigger_record", "u01", "--directory", "a")
     wait_until(lambda: len(list(Path("d/nodes/archive1/records").glob("*.cfg"))) == 6, TIMEOUT_S)
     subprocess.run([PROGRAM, "down", "--directory", "d"], timeout=TIMEOUT_S)
     for name in "acd":
