@@ -309,22 +309,24 @@ TEST(Takeover, ProposesACheckAgainThatALaterStateLacks) {
 TEST(Takeover, RestoresATriggerOnceAndOnlyAfterARollback) {
   SimulatedHosts hosts(3, 1);
   hosts.run_for(5 * kSecond);
-  const ClusterState rolled_back_state = hosts.get_takeover(1).get_state();
+  Takeover owner = hosts.get_takeover(0);
+  ClusterState rolled_back_state = owner.get_state();
+  // The simulated owner has replaced its trigger many times.
+  EXPECT_GT(rolled_back_state.runs[0].trigger_change_count, 1U);
+  EXPECT_TRUE(rolled_back_state.merged_state_hashes.empty());
+  rolled_back_state.triggers.clear();
   const std::vector<std::pair<UnitId, Cycle>> triggers{{1, 77}};
-  hosts.get_takeover(0).get_progress().triggers = triggers;
-  hosts.run_for(kSecond);
-  Takeover peer = hosts.get_takeover(1);
-  hosts.get_takeover(0).get_progress().triggers.clear();
-  hosts.run_for(kSecond);
-  EXPECT_TRUE(hosts.get_takeover(1).get_state().merged_state_hashes.empty());
+  owner.get_progress().triggers = triggers;
+  const ClusterState discarded_state = owner.make_proposal(0).value();
 
-  const ClusterState discarded_state = peer.get_state();
+  Takeover peer = hosts.get_takeover(1);
+  peer.set_agreed_state(discarded_state);
   peer.set_agreed_state(rolled_back_state);
   EXPECT_FALSE(peer.has_merged_earlier_states());
   const ClusterState proposal = peer.make_proposal(0).value();
   EXPECT_EQ(proposal.restored_triggers, triggers);
 
-  Takeover owner = hosts.get_takeover(0);
+  owner.get_progress().triggers.clear();
   owner.set_agreed_state(proposal);
   EXPECT_EQ(owner.adopt_restored_triggers(), triggers);
   EXPECT_TRUE(owner.adopt_restored_triggers().empty());
