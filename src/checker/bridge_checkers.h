@@ -34,7 +34,7 @@ class FreshnessChecker {
 
   const UnitEvidence& evidence_;
   NodeId bridge_;
-  const IntervalSet& unhealthy_;
+  IntervalSet unhealthy_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
   MissAttributor attributor_;

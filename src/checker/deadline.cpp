@@ -78,7 +78,10 @@ class DeadlineChecker {
     Pair& pair = get_pair(failure.sender, failure.receiver);
     const bool is_lost = failure.latency_ns == DeliveryFailure::kLost;
     // An outage drops frames and delays none, so it does not explain a message that arrived late.
-    if (pair.unhealthy.contains(time_ns) ||
+    // Beyond the premise, no healthy pair may be left to show that the network is too slow.
+    const bool is_unexplained =
+        !is_lost && !pair.delayed.contains(time_ns) && evidence_.beyond_premise.contains(time_ns);
+    if ((pair.unhealthy.contains(time_ns) && !is_unexplained) ||
         (is_lost &&
          pair.loss_rate.add_loss(evidence_.find_nearest_cycle(time_ns),
                                  station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
@@ -109,6 +112,8 @@ class DeadlineChecker {
   struct Pair {
     /// The publish times at which the sender or the receiver is unhealthy.
     IntervalSet unhealthy;
+    /// The publish times at which a fault of either node can delay a message.
+    IntervalSet delayed;
     LossRateTest loss_rate;
     std::string description;
   };
@@ -145,8 +150,20 @@ class DeadlineChecker {
     }
     std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
     if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
-    const IntervalSet unhealthy = evidence_.get_unhealthy(sender) | evidence_.get_unhealthy(receiver);
+    IntervalSet unhealthy;
+    IntervalSet delayed;
+    for (const NodeId node : {sender, receiver}) {
+      const NodeFaults& faults = station_.faults.get_node(node);
+      unhealthy |= evidence_.get_unhealthy(node) - faults.control_unaffected;
+      delayed |= faults.throttled | faults.stopped;
+      // A clock step brings two frames together.
+      for (const auto& [event, interval] : faults.timing_spans) {
+        delayed.add({interval.start_ns, interval.start_ns + 1});
+        if (interval.end_ns < kNever) delayed.add({interval.end_ns, interval.end_ns + 1});
+      }
+    }
     entry->second = {unhealthy.widen(deadline_ns_, 0),
+                     delayed.widen(deadline_ns_, kResumeCycleCount * evidence_.cycle_ns),
                      LossRateTest(evidence_.find_next_cycle(station_.window.start_ns)),
                      fmt::format("{} from {}", topic, layout.get_node_name(sender))};
     return entry->second;

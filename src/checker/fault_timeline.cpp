@@ -15,6 +15,41 @@ std::vector<DeviceId> find_ancestry(const LanTopology& topology, DeviceId device
   return ancestry;
 }
 
+/// Returns when the fault of `span` begins to affect its target's control messages, or kNever.
+TimeNs find_control_effect_time(const EventSpan& span, const Layout& layout) {
+  constexpr double kNegligibleClockErrorUs = 1;
+  const Event& event = *span.event;
+  switch (event.type) {
+    case EventType::kDiskFault:
+    case EventType::kSensorFault:
+    case EventType::kWrongOutput:
+      return kNever;
+    case EventType::kIsolate: {
+      const auto is_in_unit = [&](NodeId node) { return layout.get_unit(node) == layout.get_unit(event.target); };
+      return event.from.empty() || std::ranges::any_of(event.from, is_in_unit) ? span.interval.start_ns : kNever;
+    }
+    case EventType::kClockError: {
+      const double margin_us = kNegligibleClockErrorUs - std::abs(event.offset_us);
+      if (margin_us < 0) return span.interval.start_ns;
+      const double duration_s = margin_us / std::abs(event.drift_ppm);
+      return duration_s < 1e9 ? span.interval.start_ns + from_us(duration_s * 1e6) : kNever;
+    }
+    default:
+      return span.interval.start_ns;
+  }
+}
+
+IntervalSet find_control_unaffected(const NodeFaults& node, const Layout& layout, TimeNs cycle_ns) {
+  // Longer than any time to rejoin, also that of a bridge whose last command is ahead of true time.
+  constexpr Cycle kRecoveryCycleCount = 5 * kRestartCycleCount;
+  IntervalSet affected = node.crashed | node.throttled;
+  for (const EventSpan& span : node.spans) {
+    const TimeNs start_ns = find_control_effect_time(span, layout);
+    if (start_ns < span.interval.end_ns) affected.add({start_ns, span.interval.end_ns});
+  }
+  return node.faulted - affected.widen(0, kRecoveryCycleCount * cycle_ns);
+}
+
 }  // namespace
 
 bool is_node_fault(EventType type) { return type <= EventType::kWrongOutput; }
@@ -88,6 +123,7 @@ FaultTimeline::FaultTimeline(const StoredRun& run)
   for (NodeFaults& node : nodes_) {
     node.faulted_or_rejoining =
         node.faulted.widen(0, kResumeCycleCount * cycle_ns) | node.crashed.widen(0, kRestartCycleCount * cycle_ns);
+    node.control_unaffected = find_control_unaffected(node, plant_->layout, cycle_ns);
   }
 }
 

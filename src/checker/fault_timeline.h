@@ -39,6 +39,8 @@ struct NodeFaults {
   IntervalSet throttled;
   /// `faulted` and, after each fault, the whole time to rejoin.
   IntervalSet faulted_or_rejoining;
+  /// The part of `faulted` in which no fault can drop, delay or mistime the node's control messages.
+  IntervalSet control_unaffected;
 
   [[nodiscard]] IntervalSet get_intervals(EventType type) const;
 };

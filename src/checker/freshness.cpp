@@ -86,6 +86,14 @@ FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, 
       log_(log),
       attributor_(evidence.station.host_stalls, bridge, evidence.unit, evidence.cycle_ns, assessment.misses),
       clock_error_ns_(from_us(evidence.station.plant.timing.clock_error_us)) {
+  // The premise ignores the paths of an unhealthy bridge, so their outages still excuse it.
+  IntervalSet judged = evidence.station.faults.get_node(bridge).control_unaffected;
+  for (const NodeId controller : evidence.get_nodes(NodeRole::kController)) {
+    if (!judged.empty())
+      judged = judged -
+               evidence.station.faults.find_outages(controller, bridge).widen(0, kResumeCycleCount * evidence.cycle_ns);
+  }
+  unhealthy_ = unhealthy_ - judged;
   // The row of a firing instant at the edge of the window can lie outside it, by the bridge's clock error.
   const TimeInterval window = evidence.station.window;
   next_cycle_ = evidence.find_next_cycle(assessment.in_service_ns + (window.start_ns > 0 ? clock_error_ns_ : 0));

@@ -219,6 +219,8 @@ void check_awaited_requests(const UnitEvidence& evidence, PromiseLog& log) {
   const auto get_key = [&](const Event& event) {
     Event repetition = event;
     repetition.start_ns = 0;
+    // In a running plant, `clear` can have shortened the first.
+    if (station.run.get_scenario().is_stopped_early) repetition.duration_ns = 0;
     return std::tuple(std::string_view(event.after_acknowledgement), event.type,
                       format_event(repetition, station.plant));
   };

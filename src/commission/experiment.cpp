@@ -38,6 +38,9 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   if (kind == TopologyKind::kCustom) kind = TopologyKind::kSharedTrunk;
   plant.network.topology = get_name(kind);
   plant.topology = generate_topology(kind, plant.layout, plant.network);
+  plant.own_unit_keys.clear();
+  plant.own_network_keys.clear();
+  plant.glob_sources.clear();
 }
 
 void Experiment::set_load(double active_power_pu, double reactive_power_pu) {

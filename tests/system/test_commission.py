@@ -106,3 +106,14 @@ def test_mode_transfer_does_not_depend_on_the_setpoint_limits():
 def test_long_records_do_not_fail_a_procedure():
     scenario = write_scenario("plant.unit_count = 1\nrecorder.post_trigger_ms = 30000")
     assert "1 of 1" in run_peerex("commission", scenario, "--procedure", "load_rejection", "--output", "out").stdout
+
+
+def test_replay_has_no_link_glob_of_the_replaced_topology():
+    scenario = write_scenario("""plant.unit_count = 1
+        network.topology = "custom"
+        switch = [{name = "core", nodes = "*"}]
+        link."*".delay_us = 2""")
+    run_peerex("commission", scenario, "--procedure", "steady_state", "--output", "out")
+    replay_path = min(Path("out").rglob("replay.toml"))
+    expected_digest = json.loads(replay_path.with_name("report.json").read_text())["digest"]
+    assert expected_digest in run_peerex("run", replay_path, "--runtime", "inprocess", "--output", "replay").stdout

@@ -3,6 +3,7 @@
 import pytest
 from background import read_report
 from program import run_peerex, write_scenario
+from running_plant import start_plant
 from test_voltage_verdicts import make_setpoint, run_unit
 
 RAISE_EVENT = '{{at_ms = 100, type = "setpoint", target = "u01", value_pu = {}, request_id = "raise"}}'
@@ -97,3 +98,29 @@ def test_conditional_event_does_not_stand_for_another_of_its_type():
 @pytest.mark.parametrize("mode, values_pu", [("voltage", [1.0, 1.01]), ("reactive_power", [0.07, 0.09])])
 def test_request_within_the_band_of_its_mode_may_be_in_flight_at_the_end(mode, values_pu):
     run_unit(20000, "", [make_setpoint(at_ms, value_pu, mode) for at_ms, value_pu in zip([100, 19998], values_pu)])
+
+
+@pytest.mark.parametrize("target, link, fault, promise, verdict", [
+    ("u01.c*", "?.rack?/up", 'type = "isolate", from = "gateway1"', "deadline", "outside"),
+    ("u01.c*", "?.rack?/up", 'type = "clock_error", offset_us = 20', "deadline", "outside"),
+    ("u01.s1", "u01.s1/?", 'type = "disk_fault", mode = "full"', "deadline", "fail"),
+    ("u01.b3", "u01.b3/?", 'type = "isolate", from = "archive1"', "freshness", "fail"),
+    ("u01.b3", "u01.b3/?", 'type = "clock_error", drift_ppm = 0.1', "freshness", "fail")])
+def test_fault_that_delays_no_message_does_not_excuse_a_slow_link(target, link, fault, promise, verdict):
+    scenario = write_scenario(f"""duration_ms = 1000
+        plant.unit_count = 1
+        link."{link}".delay_us = {200 if target == "u01.c*" else 3000}
+        event = [{{at_ms = 0, target = "{target}", {fault}}}]""")
+    run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
+    assert read_report("run")["promises"][promise]["verdict"] == verdict
+
+
+def test_cleared_conditional_fault_stands_for_its_repetitions():
+    scenario = write_scenario(f"""plant.unit_count = 1
+        event = [{RAISE_EVENT.format(1.001)}, {{at_ms = 0, type = "pause", target = "u01.c1", duration_ms = 1e6, \
+                 after_acknowledgement = "raise", repeat_count = 2, repeat_interval_ms = 2e6}}]""")
+    with start_plant(scenario) as plant:
+        plant.wait_for_time(300)
+        plant.run_command("clear", "--all")
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 1000)
+        assert "Verdict: pass" in plant.run_command("down").stdout
