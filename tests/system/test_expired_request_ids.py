@@ -170,6 +170,30 @@ def test_periodic_undeclared_retry_survives_an_earlier_setpoint_that_its_gateway
         assert send_attempt()["result"] == "acknowledged"
 
 
+@pytest.mark.parametrize("target, offset_us, is_during_isolation", [
+    ("gateway1", 60_000_000, False), ("u01.*", -60_000_000, True), ("gateway1", -60_000_000, True)])
+def test_gateway_recognises_an_undeclared_retry_despite_a_clock_error(target, offset_us, is_during_isolation):
+    request = {"value_pu": 1.002, "request_id": "shift-42"}
+    with start_plant("--set", "plant.unit_count=1", "--jobs", 1) as plant:
+        def wait_for_staleness(is_stale):
+            wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"] == is_stale, TIMEOUT_S)
+
+        if not is_during_isolation:
+            plant.inject_fault("clock_error", target, f"offset_us={offset_us}", "duration_ms=600000")
+        wait_for_staleness(False)
+        plant.inject_fault("isolate", "gateway1")
+        wait_for_staleness(True)
+        assert plant.send_request(SETPOINT_PATH, request)[1]["result"] == "unknown"
+        if is_during_isolation:
+            plant.inject_fault("clock_error", target, f"offset_us={offset_us}", "duration_ms=600000")
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.004}, gateway_index=1)[0] == 200, TIMEOUT_S)
+        plant.run_command("clear")
+        end_ms = plant.fetch_json("status", 1)["plant_ms"] + 1100
+        wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
+        wait_for_staleness(False)
+        assert plant.send_request(SETPOINT_PATH, request)[1].get("reason") == "request_id_expired"
+
+
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
     with start_plant(*SMALL_PLANT) as plant:
         plant.run_command("setpoint", "u01", 1.001)

@@ -118,3 +118,11 @@ def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_it_missed(eve
 def test_later_setpoint_outlasts_a_leading_survivor_that_had_started_without_a_peer():
     first_restart = '{at_ms = 4, type = "crash", target = ["u01.c[124]", "u01.b*"], duration_ms = 5},'
     assert run_survivor_scenario(first_restart + GATEWAY_DISK_LOSS + UNIT_RESTART)[1] == [1.005] * 4
+
+
+@pytest.mark.parametrize("delay_us", [40_000, 60_000_000])
+def test_gateway_raises_disk_error_only_if_its_version_write_stalls(delay_us):
+    run_events(f"""{{at_ms = 100, type = "disk_fault", target = "gateway1", mode = "slow", delay_us = {delay_us}}},
+        {{at_ms = 200, type = "setpoint", target = "u01", value_pu = 1.001}}""", expected_status=0)
+    alarms = [(row["subject"], row["alarm"]) for row in export_rows("alarms")]
+    assert alarms == ([("gateway1", "disk_error")] if delay_us > 100_000 else [])

@@ -181,12 +181,17 @@ std::optional<Witness> ControllerNode::read_witness(Cycle cycle) const {
 
 void ControllerNode::update_status(const ControllerObservation& observation, const Measurement& measurement) {
   alarms_.update_alarms(observation, measurement, core_);
-  if (observation.setpoint.version != reported_version_) core_.request_status();
+  if (observation.setpoint.version != reported_version_) {
+    core_.request_status();
+    setpoint_age_cycles_ = 0;
+  } else if (observation.state == ControllerState::kDriving && setpoint_age_cycles_ < UINT32_MAX) {
+    ++setpoint_age_cycles_;
+  }
   if (!core_.is_status_due()) return;
   reported_version_ = observation.setpoint.version;
-  core_.set_status_detail(get_bytes(
-      ControllerStatus{observation.setpoint, make_sample(measurement), static_cast<float>(observation.command),
-                       observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask}));
+  core_.set_status_detail(get_bytes(ControllerStatus{
+      observation.setpoint, make_sample(measurement), static_cast<float>(observation.command), observation.state,
+      observation.limiter_mask, observation.peer_mask, observation.sensor_mask, setpoint_age_cycles_}));
 }
 
 }  // namespace peerex

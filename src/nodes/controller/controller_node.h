@@ -42,6 +42,7 @@ class ControllerNode final : public Node {
   bool has_early_state_ = false;
   /// The version in the last status.
   std::uint64_t reported_version_ = 0;
+  std::uint32_t setpoint_age_cycles_ = 0;
   RegulationAlarms alarms_;
   SensorInputs sensors_;
   SetpointStore store_;

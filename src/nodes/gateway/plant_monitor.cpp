@@ -147,6 +147,7 @@ PlantView PlantMonitor::get_plant_view() const {
   }
   PlantView view = build_plant_view(layout_, statuses);
   view.nodes[node_] = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
+  view.elapsed_cycles = now_;
   view.is_interrupted = now_ - interruption_time_ <= kStatusPeriodCycles;
   for (std::size_t node = 0; node < view.nodes.size(); ++node) {
     view.nodes[node].alarms = alarms_.get_alarms(node).active_events;

@@ -57,6 +57,11 @@ struct PlantView {
   bool is_interrupted = true;
   /// Since then it has not copied the other gateway's alarm log, which can hold the only copy of an entry.
   bool lacks_peer_log = false;
+  /// GatewayNode::get_elapsed_cycles() of the step that built this view.
+  std::int64_t elapsed_cycles = 0;
+
+  /// Returns the lowest value of `elapsed_cycles` at which `unit` certainly had `version`, or kNever.
+  [[nodiscard]] std::int64_t find_setpoint_time(UnitId unit, std::uint64_t version) const;
 };
 
 struct ReceivedStatus {

@@ -6,6 +6,8 @@ namespace {
 constexpr std::string_view kPath = "versions.store";
 constexpr std::uint64_t kWriteTag = 0xa1a3;
 constexpr std::int64_t kRetryDelayCycles = 50;
+/// Beyond the configured sync time. A write can queue for this long behind those of the alarm log.
+constexpr TimeNs kWriteTimeoutNs = 100 * kMillisecond;
 
 }  // namespace
 
@@ -14,7 +16,11 @@ std::uint32_t VersionStore::Slot::compute_checksum() const {
 }
 
 VersionStore::VersionStore(const BootContext& context)
-    : storage_(context.storage), plant_identifier_(context.plant.identifier), slots_(context.plant.layout.unit_count) {
+    : storage_(context.storage),
+      plant_identifier_(context.plant.identifier),
+      write_timeout_cycles_(ceil_div(kWriteTimeoutNs + from_us(context.plant.timing.disk_sync_us),
+                                     from_us(context.plant.timing.cycle_us))),
+      slots_(context.plant.layout.unit_count) {
   const auto file = context.disk.read_file(kPath);
   if (!file) return;
   for (std::size_t unit = 0; unit < std::min(slots_.size(), file->size() / sizeof(Slot)); ++unit) {
@@ -41,10 +47,12 @@ void VersionStore::write_changes(std::span<const StorageCompletion> completions,
     is_changed_ |= has_disk_error_;
     next_write_time_ = has_disk_error_ ? now + kRetryDelayCycles : now;
   }
+  has_disk_error_ |= next_write_time_ == kNever && now - last_write_time_ > write_timeout_cycles_;
   if (is_changed_ && now >= next_write_time_ &&
       storage_.submit({.tag = kWriteTag, .path = kPath, .data = std::as_bytes(std::span(slots_))})) {
     is_changed_ = false;
     next_write_time_ = kNever;
+    last_write_time_ = now;
   }
 }
 

@@ -20,7 +20,7 @@ class VersionStore {
   void raise_version(UnitId unit, std::uint64_t version);
   /// Call it once in each step, after the changes. `now` counts cycles and never decreases.
   void write_changes(std::span<const StorageCompletion> completions, std::int64_t now);
-  /// Returns whether the last write that ended has failed.
+  /// Returns whether the last write that ended has failed, or the pending one is overdue.
   [[nodiscard]] bool has_disk_error() const { return has_disk_error_; }
 
  private:
@@ -40,12 +40,14 @@ class VersionStore {
 
   StorageQueue& storage_;
   std::int64_t plant_identifier_;
+  std::int64_t write_timeout_cycles_;
   /// Indexed by UnitId.
   std::vector<Slot> slots_;
   bool is_changed_ = false;
   bool has_disk_error_ = false;
   /// The first value of `now` at which a write may be submitted; kNever while one is pending.
   std::int64_t next_write_time_ = 0;
+  std::int64_t last_write_time_ = 0;
 };
 
 }  // namespace peerex

@@ -17,7 +17,8 @@ struct ControllerStatus {
   std::uint8_t limiter_mask = 0;
   std::uint8_t peer_mask = 0;
   std::uint8_t sensor_mask = 0;
-  std::uint32_t padding = 0;
+  /// The cycles that the controller has driven with `setpoint`: a lower bound of its age, whatever the clocks show.
+  std::uint32_t setpoint_age_cycles = 0;
 };
 
 struct BridgeStatus {

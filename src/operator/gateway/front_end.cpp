@@ -44,11 +44,6 @@ AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
   return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
 }
 
-/// Returns the lowest version that is assigned at `time_ns`.
-std::uint64_t get_time_version(const TimingConfig& timing, TimeNs time_ns) {
-  return std::max<Cycle>(timing.first_cycle + time_ns / from_us(timing.cycle_us), 0) * kVersionsPerCycle;
-}
-
 std::uint64_t get_known_version(const PlantModel& model, UnitId unit) {
   return model.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
 }
@@ -90,6 +85,7 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind] = submission;
   const TimeNs start_ns = step_time_ns_;
+  const std::int64_t start_cycles = elapsed_cycles_;
   const std::uint64_t known_version = get_known_version(model_, unit);
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
@@ -101,7 +97,8 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
                         .unit = unit,
                         .mode = mode,
                         .kind = get_attempt_kind(submission)};
-  if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_superseded(request, known_version, start_ns))
+  if (request.kind == AttemptKind::kRetriable &&
+      unknown_requests_.is_superseded(request, known_version, start_cycles, model_))
     request.kind = AttemptKind::kRetry;
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
@@ -120,12 +117,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
   if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry) {
-    // A gateway that does not hear the unit can tell an older setpoint only by its version's time.
-    const std::uint64_t unit_version =
-        model_.summarize_unit(unit).is_stale
-            ? std::max(known_version, get_time_version(model_.get_plant().timing, start_ns))
-            : known_version;
-    unknown_requests_.add_result(request, unit_version, outcome.reply_time_ns);
+    unknown_requests_.add_result(request, known_version, start_cycles, elapsed_cycles_);
   }
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
