@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "cli/directory_watchdog.h"
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
 #include "cluster/takeover/run_placement.h"
@@ -112,8 +113,15 @@ class UpCommand : public PlantCommand {
   /// Calls run_plant(on_ready), in a detached process unless --foreground is set.
   [[nodiscard]] int start_process(const FrontEndOptions& front_end, std::string_view subject,
                                   const std::function<int(const ReadyFunction&)>& run_plant) const {
-    if (is_foreground_) return run_plant(std::bind_front(print_addresses, front_end, subject, getpid()));
     const PlantDirectory& directory = front_end.directory;
+    // The plant forks before it is ready, so the thread must not start sooner.
+    const auto run_with_watchdog = [&](const ReadyFunction& on_ready) {
+      return run_plant([&](bool are_addresses_known) {
+        start_directory_watchdog(directory.get_state_directory());
+        on_ready(are_addresses_known);
+      });
+    };
+    if (is_foreground_) return run_with_watchdog(std::bind_front(print_addresses, front_end, subject, getpid()));
 
     const FileDescriptor log = open_file(directory.get_log_path(), O_WRONLY | O_CREAT | O_APPEND);
     // The verdict must reach the log on a full disk too.
@@ -125,7 +133,7 @@ class UpCommand : public PlantCommand {
     const pid_t process_id = check_system_call(fork(), "fork");
     if (process_id == 0) {
       detach_from_terminal(log);
-      return run_plant(
+      return run_with_watchdog(
           [&](bool are_addresses_known) { std::ignore = write(ready_writer.get(), &are_addresses_known, 1); });
     }
     ready_writer = {};

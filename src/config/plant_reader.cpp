@@ -68,27 +68,15 @@ void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit
                    error->message);
 }
 
-/// Sets common_unit and own_unit_keys. A glob that matches every unit and a further one counts as plant-wide.
+/// Sets common_unit, own_unit_keys and the units' glob_sources.
 void read_unit_levels(TableReader& root, PlantConfig& plant) {
   visit_unit_sections(plant.common_unit, root);
-  if (!root.contains("unit")) return;
-  Layout larger_layout = plant.layout;
-  ++larger_layout.unit_count;
-  const auto add_table = [&](TableReader table, const auto& units, const OptionalGlob& source) {
-    const std::vector<std::string> keys = table.list_dotted_keys();
-    const bool is_plant_wide = std::ssize(units) == larger_layout.unit_count;
-    if (is_plant_wide) visit_unit_sections(plant.common_unit, table);
-    for (const Target unit : units) {
-      if (unit.index == plant.layout.unit_count) continue;
-      set_glob_sources(get_unit_name(unit.index), keys, is_plant_wide ? std::nullopt : source, plant);
-      if (is_plant_wide) {
-        for (const std::string& key : keys) plant.own_unit_keys[unit.index].erase(key);
-      } else {
-        plant.own_unit_keys[unit.index].insert(keys.begin(), keys.end());
-      }
-    }
-  };
-  visit_named_tables(root.get_table("unit"), NameTable::list_units(larger_layout), add_table);
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(plant.layout),
+                     [&](TableReader table, Target unit, const OptionalGlob& source) {
+                       const std::vector<std::string> keys = table.list_dotted_keys();
+                       plant.own_unit_keys[unit.index].insert(keys.begin(), keys.end());
+                       set_glob_sources(get_unit_name(unit.index), keys, source, plant);
+                     });
 }
 
 std::vector<UnitConfig> read_units(TableReader& root, const Layout& layout) {

@@ -101,16 +101,17 @@ Scenario read_scenario(toml::table document, std::string_view text, const std::f
   documents[0] = parse_reference_plant();
   documents[2] = std::move(document);
   std::ranges::transform(overrides, std::back_inserter(documents), parse_override);
-  // An override replaces a stored profile, also with an empty grid.profile_file.
-  for (const toml::table& assignment : std::span(documents).subspan(3)) {
-    if (assignment.at_path("grid.profile_file")) documents[2].erase(kGridProfileTable);
-  }
   TableReader root(documents);
   // A path in an override is relative to the working directory.
   const auto get_base_directory = [&](std::string_view key) {
     return TableReader(std::span(documents).subspan(3)).contains(key) ? std::filesystem::path() : directory;
   };
   documents[1] = load_plant_file(root, get_base_directory("plant_file"));
+  // An override replaces a stored profile, also with an empty grid.profile_file.
+  for (const toml::table& assignment : std::span(documents).subspan(3)) {
+    if (!assignment.at_path("grid.profile_file")) continue;
+    for (toml::table& file : std::span(documents).first(3)) file.erase(kGridProfileTable);
+  }
 
   Scenario scenario{.duration_ns = file_duration_ns};
   root.read_time_ms("duration_ms", scenario.duration_ns, kMillisecond);

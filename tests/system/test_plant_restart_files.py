@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from background import is_process_alive, read_report, start_peerex
+from background import is_process_alive, read_process_table, read_report, start_peerex
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 
@@ -134,8 +134,9 @@ def test_set_has_the_same_effect_on_a_stored_scenario_as_on_its_source():
     stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
     for path in [source, stored]:
         plant = tomllib.loads(run_peerex("show", path, "--set", "plant.unit_count=3", "--set", "generator.h=5").stdout)
-        assert plant["generator"] == {"h": 5, "active_power_pu": 0.5}
-        assert plant["unit"] == {"u01": {"generator": {"setpoint_pu": 1.03, "h": 4}}}
+        assert plant["generator"] == {"h": 5}
+        assert plant["unit"] == {"u*": {"generator": {"active_power_pu": 0.5}},
+                                 "u01": {"generator": {"setpoint_pu": 1.03, "h": 4}}}
 
 
 def test_export_of_a_killed_plant_detects_an_altered_value():
@@ -205,6 +206,37 @@ def test_override_has_the_same_effect_on_stored_globs(assignment):
     assert run_peerex("show", stored).stdout == run_peerex("show", source).stdout
     results = [run_peerex("show", path, "--set", assignment).stdout for path in (source, stored)]
     assert results[0] == results[1] != run_peerex("show", source).stdout
+
+
+@pytest.mark.parametrize("glob, assignment", [("u0[1-3]", "plant.unit_count=6"), ("*", "generator.setpoint_pu=0.99")])
+def test_glob_of_all_present_units_stays_a_glob(glob, assignment):
+    source = write_scenario(f'plant.unit_count = 2\nunit."{glob}".generator.setpoint_pu = 1.01')
+    stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
+    results = [run_peerex("show", path, "--set", assignment).stdout for path in (source, stored)]
+    assert results[0] == results[1]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_plant_ends_if_its_directory_is_moved(is_restored):
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u01", 1.001)
+        process_ids = read_process_table("plant").values()
+        Path("plant").rename("moved")
+        if is_restored:
+            Path("plant/operator").mkdir(parents=True, exist_ok=True)
+        wait_until(lambda: not any(map(is_process_alive, process_ids)))
+        shutil.rmtree("plant", ignore_errors=True)
+        Path("moved").rename("plant")
+    with start_plant() as plant:
+        wait_until(lambda: plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.001)
+
+
+def test_force_removes_the_marker_of_an_earlier_run():
+    arguments = ["run", write_scenario("duration_ms = 100\nplant.unit_count = 1"), "--output", "run"]
+    run_peerex(*arguments)
+    Path("run/earlier_run").touch()
+    run_peerex(*arguments, "--force")
+    assert not Path("run/earlier_run").exists()
 
 
 def test_replay_starts_from_an_archive_on_another_file_system():

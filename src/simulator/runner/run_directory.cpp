@@ -13,6 +13,7 @@
 #include "config/scenario.h"
 #include "core/error.h"
 #include "core/parallel_tasks.h"
+#include "history/unavailable_files.h"
 
 namespace peerex {
 namespace {
@@ -157,6 +158,8 @@ void move_run_aside(const std::filesystem::path& directory, ExistingRun policy,
   for (const std::string_view entry : kRunEntries) {
     if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_run_entry(directory / entry, remove_file);
   }
+  if (is_regular_file(directory / kEarlierRunMarkerName) && fs::is_empty(directory / kEarlierRunMarkerName))
+    fs::remove(directory / kEarlierRunMarkerName);
   const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);
 }
 
