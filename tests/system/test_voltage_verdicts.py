@@ -90,8 +90,7 @@ def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():
     assert "Verdict: outside" in run_unit(18000, settings, [make_setpoint(100, 1.6, "field_current"), crash], 1)
 
 
-@pytest.mark.parametrize("rate_per_s", [
-    1000, pytest.param(3000, marks=pytest.mark.xfail(strict=True, reason="journal/setpoint-stream-delays-rejoin.md"))])
+@pytest.mark.parametrize("rate_per_s", [1000, 3000])
 def test_joiner_that_hears_no_gateway_rejoins_during_a_stream_of_setpoints(rate_per_s):
     events = ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "gateway*"}',
               '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 50, repeat_count = 3, '

@@ -17,6 +17,8 @@ namespace {
 using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 
 constexpr unsigned kAllControllersMask = (1U << kControllersPerUnit) - 1;
+/// Delays a rejoin by at most 3 of its 10 cycles.
+constexpr Cycle kWriteGapIntervalCycles = 4;
 
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
   StateList states;
@@ -113,6 +115,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   }
   cycle_ = input.cycle;
   is_setpoint_required_ = false;
+  update_write_gap(input);
 
   if (state_.is_driving() && input.measurement == nullptr) stop_driving();
   if (state_.is_driving() && detect_isolation(input)) stop_in_isolation();
@@ -146,6 +149,14 @@ void Replica::begin_cycle(const ReplicaInput& input) {
   } else if (is_current(input.witness)) {
     adopt_target(input.witness->target);
   }
+}
+
+void Replica::update_write_gap(const ReplicaInput& input) {
+  const std::uint64_t version = get_setpoint().version;
+  const bool has_new_version = std::exchange(recent_versions_[cycle_ % 2 != 0 ? 1 : 0], version) != version;
+  // An absent peer can be a joiner that this controller does not hear.
+  const bool is_any_absent = !state_.is_driving() || input.driving_peers.size() + 1 < kControllersPerUnit;
+  is_write_gap_ = has_new_version && is_any_absent && cycle_ % kWriteGapIntervalCycles == 0;
 }
 
 void Replica::preview_setpoint(const Setpoint& setpoint) {

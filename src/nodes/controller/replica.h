@@ -64,6 +64,10 @@ class Replica {
   }
   /// Uses a gateway's write in this cycle's shadow computation, as the driving peers presumably do.
   void preview_setpoint(const Setpoint& setpoint);
+  /// Returns whether the gateways' writes must be ignored in this cycle; they repeat them in the next. A joiner that
+  /// hears no gateway learns each version a cycle after its peers, and so has their setpoint only in a cycle without a
+  /// new one.
+  [[nodiscard]] bool is_write_gap() const { return is_write_gap_; }
   /// Returns whether a quorum could start, but has too few copies of the setpoint.
   [[nodiscard]] bool is_setpoint_required() const { return is_setpoint_required_; }
   /// Takes the setpoint to start with. Requires is_setpoint_required().
@@ -148,6 +152,7 @@ class Replica {
   [[nodiscard]] bool is_target_unheard() const;
   void raise_missed_version(std::uint64_t version) { state_.missed_version = std::max(state_.missed_version, version); }
   void merge_absences(const ReplicaInput& input);
+  void update_write_gap(const ReplicaInput& input);
   void stop_driving();
   /// Also decides what remains of the silent round if a start has just failed.
   void stop_in_isolation();
@@ -189,6 +194,9 @@ class Replica {
   /// Disks can have been lost, and since then this controller has neither heard three driving peers nor taken a new
   /// target. An absent peer can then have a committed setpoint that no other controller has.
   bool may_lack_setpoint_ = true;
+  bool is_write_gap_ = false;
+  /// The versions of get_setpoint() at the beginning of the last two cycles, by the cycle's parity.
+  std::array<std::uint64_t, 2> recent_versions_{};
   Cycle cycle_ = kNoCycle;
   /// The latest version that this controller has seen in force and synced by a quorum.
   std::uint64_t committed_version_;

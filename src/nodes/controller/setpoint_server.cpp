@@ -74,7 +74,7 @@ void SetpointServer::advance_recovery() {
 }
 
 void SetpointServer::apply_poll(const SetpointPoll& poll, const MessageInfo& info) {
-  apply_write(poll);
+  if (!replica_->is_write_gap()) apply_write(poll);
   if (bindings_->catch_up.get_phase() == Phase::kReadingEpochs) return;
   for (const Binding& proposal : decode_items<SetpointPoll>(info.tail)) {
     bindings_->acceptor.handle_proposal(proposal, info.incarnation);
