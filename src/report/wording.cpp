@@ -86,6 +86,9 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
+constexpr auto kPermanentCauses = std::to_array<std::string_view>(
+    {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText, kEventNotStartedText});
+
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 
 std::string describe_promises(const CheckResult& result) {
@@ -148,12 +151,16 @@ std::vector<std::string> list_machine_findings(const CheckResult& result) {
 }
 
 std::string_view find_permanent_cause(const PromiseResult& result) {
-  for (const std::string_view cause :
-       {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText, kEventNotStartedText}) {
+  for (const std::string_view cause : kPermanentCauses) {
     const auto has_cause = [&](const OpenQuestion& question) { return question.message.starts_with(cause); };
     if (std::ranges::any_of(result.open_questions, has_cause)) return cause;
   }
   return {};
+}
+
+bool has_permanent_cause(std::string_view finding) {
+  return std::ranges::any_of(kPermanentCauses,
+                             [&](std::string_view cause) { return finding.find(cause) != std::string_view::npos; });
 }
 
 std::string describe_open_questions(const PromiseResult& result) {

@@ -18,6 +18,8 @@ namespace peerex {
 [[nodiscard]] std::string describe_open_questions(const PromiseResult& result);
 /// Returns the cause of an open question that a longer run would not answer, or an empty string.
 [[nodiscard]] std::string_view find_permanent_cause(const PromiseResult& result);
+/// Returns whether the text `finding` names such a cause.
+[[nodiscard]] bool has_permanent_cause(std::string_view finding);
 /// Returns the size, runtime, clock and speed of the run.
 [[nodiscard]] std::string describe_run(const StoredRun& run, double wall_s);
 /// Returns the figures that belong to a promise.

@@ -69,8 +69,15 @@ std::vector<std::string> describe_bisection(const SweepResult& result) {
                                                                                  : "passes or fails"));
   }
   if (values_by_side.contains(VerdictSide::kNeither)) {
-    lines.push_back(fmt::format("Neither passing nor failing: {}. An undecided point needs a longer duration_ms.",
-                                fmt::join(values_by_side[VerdictSide::kNeither], ", ")));
+    std::string advice = "An undecided point needs a longer duration_ms.";
+    for (const auto& [point, verdict] : verdicts) {
+      if (verdict != Verdict::kUndecided) continue;
+      for (const std::string finding : result.points.at(point).at("findings")) {
+        if (has_permanent_cause(finding)) advice = fmt::format("At {}, {}", values[point], finding);
+      }
+    }
+    lines.push_back(fmt::format("Neither passing nor failing: {}. {}",
+                                fmt::join(values_by_side[VerdictSide::kNeither], ", "), advice));
   }
   return lines;
 }

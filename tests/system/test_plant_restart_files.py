@@ -231,6 +231,18 @@ def test_plant_ends_if_its_directory_is_moved(is_restored):
         wait_until(lambda: plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.001)
 
 
+def test_backup_that_is_unpacked_over_the_directory_repeats_no_cycle():
+    run_plant_once()
+    backup = {path: path.read_bytes() for path in Path("plant/operator").iterdir() if path.is_file()}
+    later_cycle = 10**13
+    with start_plant("--set", f"timing.first_cycle={later_cycle}") as plant:
+        plant.wait_for_time(100)
+    for path, content in backup.items():
+        path.write_bytes(content)
+    run_plant_once()
+    assert tomllib.loads(Path("plant/replay.toml").read_text())["timing"]["first_cycle"] > later_cycle
+
+
 def test_force_removes_the_marker_of_an_earlier_run():
     arguments = ["run", write_scenario("duration_ms = 100\nplant.unit_count = 1"), "--output", "run"]
     run_peerex(*arguments)

@@ -137,3 +137,12 @@ def test_bad_input_writes_nothing(arguments, expected_message):
     result = run_peerex("sweep", write_scenario(SCENARIO), "--output", "out", *arguments, expected_status=2)
     assert expected_message in result.stderr
     assert not Path("out").exists()
+
+
+def test_bisection_names_an_instability_instead_of_advising_a_longer_run():
+    scenario = write_scenario("""duration_ms = 2000
+        plant.unit_count = 1
+        regulator.pss_enabled = false
+        grid.lines = [{r_pu = 0.02, x_pu = 0.8}, {r_pu = 0.02, x_pu = 0.8}]""")
+    text = run_peerex("sweep", scenario, "--bisect", "regulator.kpr=5:200", "--output", "out", expected_status=3).stdout
+    assert "At 26, voltage: u01: the final operating point is not stable" in text and "longer duration_ms" not in text

@@ -3,6 +3,7 @@
 #include "config/schedule.h"
 #include "core/error.h"
 #include "operator/plant/exit_report.h"
+#include "operator/runner/cycle_marker.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
@@ -29,6 +30,7 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
                      directory.get_path().string());
   }
   state_ = resume_directory(directory, scenario_);
+  state_.cycle_limit = std::max(state_.cycle_limit, read_marked_cycle_limit(directory));
   scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
   // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
   std::ignore = read_stored_setpoints(directory, scenario_.plant);
@@ -67,6 +69,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   const CheckResult result = execute_plant_run(scenario_, options, max_event_count_, run, hooks).check;
   state_.exit_status = get_exit_status(result.verdict);
   state_.has_finished = true;
+  mark_cycle_limit(front_end_.directory, state_.cycle_limit);
   store_or_report_exit(
       front_end_.directory, state_,
       fmt::format("Verdict: {} ({})\n", get_name(result.verdict), make_printable(describe_verdict(result))));
@@ -106,6 +109,7 @@ void PlantRunner::extend_cycle_limit(Cycle cycle) {
   // If the write fails, the next cycle repeats it.
   front_end_.directory.write_state(state);
   state_ = state;
+  mark_cycle_limit(front_end_.directory, state_.cycle_limit);
 }
 
 }  // namespace peerex

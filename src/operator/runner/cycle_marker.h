@@ -1,0 +1,15 @@
+#pragma once
+
+#include "operator/plant/plant_directory.h"
+
+// A backup that is unpacked over a plant's directory sets plant.json back, but leaves later runs' other files. An empty
+// file with the cycle limit in its name survives with those.
+
+namespace peerex {
+
+/// Returns the highest marked limit, or 0.
+[[nodiscard]] Cycle read_marked_cycle_limit(const PlantDirectory& directory);
+/// Replaces all markers. It keeps them if the disk refuses the new one.
+void mark_cycle_limit(const PlantDirectory& directory, Cycle cycle_limit);
+
+}  // namespace peerex
