@@ -115,17 +115,20 @@ std::optional<std::string> RecordContent::find_copy_defect(const std::string& ba
                        to_ms(capture_.start_ns), to_ms(capture_.end_ns));
   }
   if (blocks_.empty()) return "the sensor did not sample all of it";
-  return find_record_defect(
-      evidence_.station.run, base_path,
-      {.sensor_name = evidence_.get_node_name(report_.sensor),
-       .sample_rate_hz = sample_rate_hz,
-       .frequency_hz = evidence_.station.plant.frequency_hz,
-       .trigger_date_ns = WideTimeNs{report_.trigger_cycle} * evidence_.cycle_ns +
-                          get_unit_phase_ns(evidence_.station.plant, evidence_.unit),
-       .pre_trigger_ns = evidence_.get_cycle_start_ns(report_.trigger_cycle) - from_ms(start_ms),
-       .tolerance_ns = tolerance_ns_,
-       .blocks = blocks_,
-       .channels = list_record_channels(evidence_.station.plant.units[evidence_.unit].generator)});
+  const UnitConfig& unit = evidence_.station.plant.units[evidence_.unit];
+  std::array channels = list_record_channels(unit.generator);
+  if (evidence_.station.run.has_scaled_field_voltage())
+    channels[kFieldVoltageChannel].scale *= std::ldexp(1.0, compute_field_scale_exponent(unit.regulator));
+  return find_record_defect(evidence_.station.run, base_path,
+                            {.sensor_name = evidence_.get_node_name(report_.sensor),
+                             .sample_rate_hz = sample_rate_hz,
+                             .frequency_hz = evidence_.station.plant.frequency_hz,
+                             .trigger_date_ns = WideTimeNs{report_.trigger_cycle} * evidence_.cycle_ns +
+                                                get_unit_phase_ns(evidence_.station.plant, evidence_.unit),
+                             .pre_trigger_ns = evidence_.get_cycle_start_ns(report_.trigger_cycle) - from_ms(start_ms),
+                             .tolerance_ns = tolerance_ns_,
+                             .blocks = blocks_,
+                             .channels = channels});
 }
 
 }  // namespace peerex

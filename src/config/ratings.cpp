@@ -32,4 +32,12 @@ std::array<WaveformChannel, kWaveformChannelCount> list_record_channels(const Ge
   return channels;
 }
 
+int compute_field_scale_exponent(const RegulatorConfig& regulator) {
+  const double supply_pu = regulator.has_independent_supply() ? 1 : RegulatorConfig::kVoltageLimitRange.maximum;
+  constexpr double kRangePu = kMaxWaveformCount * kWaveformChannels[kFieldVoltageChannel].scale;
+  int exponent = 0;
+  while (std::ldexp(kRangePu, exponent) < regulator.kp * supply_pu) ++exponent;
+  return exponent;
+}
+
 }  // namespace peerex

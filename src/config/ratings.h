@@ -31,4 +31,7 @@ using TerminalValues = std::array<double, kTerminalQuantityCount>;
 /// Returns kWaveformChannels with the stator's in kV from phase to neutral and in kA, as far as the ratings allow.
 [[nodiscard]] std::array<WaveformChannel, kWaveformChannelCount> list_record_channels(const GeneratorConfig& machine);
 
+/// Returns how often the field voltage channel's scale must double for its range to cover the rectifier's ceiling.
+[[nodiscard]] int compute_field_scale_exponent(const RegulatorConfig& regulator);
+
 }  // namespace peerex

@@ -35,6 +35,8 @@ inline constexpr std::array<WaveformChannel, kWaveformChannelCount> kWaveformCha
     {"Efd", "", "field", "pu", 0.0004},
     {"Ifd", "", "field", "pu", 0.0004},
 }};
+/// The channel whose scale a unit with a high ceiling multiplies by a power of 2.
+inline constexpr std::size_t kFieldVoltageChannel = 6;
 
 /// Returns first_sample_index + sample_count of the WaveformBlock whose sampling instant is `time_ns`.
 [[nodiscard]] constexpr std::int64_t get_waveform_end_index(TimeNs time_ns, std::int64_t sample_rate_hz) {

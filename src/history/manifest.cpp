@@ -42,6 +42,7 @@ void write_text(const std::filesystem::path& path, std::string_view text) {
 
 void write_manifest(const std::filesystem::path& run_directory, const HistoryManifest& manifest) {
   nlohmann::json document = manifest;
+  document["has_scaled_field_voltage"] = manifest.has_scaled_field_voltage;
   if (!manifest.event_log_checksums.empty()) document["event_log_checksums"] = manifest.event_log_checksums;
   if (!manifest.findings_checksum.empty()) document["findings_checksum"] = manifest.findings_checksum;
   write_text(get_history_directory(run_directory) / "manifest.xxh128",
@@ -67,6 +68,7 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
     auto manifest = document.get<HistoryManifest>();
     manifest.event_log_checksums = document.value("event_log_checksums", manifest.event_log_checksums);
     manifest.findings_checksum = document.value("findings_checksum", "");
+    manifest.has_scaled_field_voltage = document.value("has_scaled_field_voltage", false);
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw EvidenceError("{}: {}", path.string(), error.what());

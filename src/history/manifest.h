@@ -30,6 +30,8 @@ struct HistoryManifest {
   std::map<std::uint32_t, std::string> event_log_checksums;
   /// Empty unless a running plant checked rows before it deleted them.
   std::string findings_checksum;
+  /// False before release 0.3.0, whose records all have the same scale of the field voltage.
+  bool has_scaled_field_voltage = true;
 };
 
 [[nodiscard]] std::filesystem::path get_history_directory(const std::filesystem::path& run_directory);

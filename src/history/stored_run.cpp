@@ -115,6 +115,8 @@ bool StoredRun::has_later_changes(const std::filesystem::path& data_directory) c
          (!find_file_ && read_symlink(directory_ / "nodes", no_link) == kEarlierRunNodesTarget);
 }
 
+bool StoredRun::has_scaled_field_voltage() const { return manifest_->has_scaled_field_voltage; }
+
 void StoredRun::parse_event_files(const EventFileTexts& texts) {
   for (const auto& [first_index, text] : texts) {
     const std::size_t offset = scenario_.events.size();

@@ -4,6 +4,7 @@
 #include <bit>
 #include <limits>
 
+#include "config/ratings.h"
 #include "core/waveform_channels.h"
 
 namespace peerex {
@@ -27,7 +28,10 @@ bool is_out_of_step(const MachineObservation& machine) {
 }  // namespace
 
 Transducer::Transducer(const PlantConfig& plant, NodeId sensor, std::uint64_t seed)
-    : seed_(derive_seed(seed, "sensor_noise", sensor)), noise_rms_pu_(plant.sensor.noise_rms_pu) {}
+    : seed_(derive_seed(seed, "sensor_noise", sensor)), noise_rms_pu_(plant.sensor.noise_rms_pu) {
+  if (const UnitId unit = plant.layout.get_unit(sensor); unit != kNoUnit)
+    field_voltage_gain_ = std::ldexp(1.0F, -compute_field_scale_exponent(plant.units[unit].regulator));
+}
 
 void Transducer::set_fault(const Event* fault, TimeNs now_ns) {
   std::optional<FaultParameters> parameters;
@@ -50,7 +54,8 @@ void Transducer::read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthes
   }
 
   if (faults_) return read_with_faults(snapshot, synthesiser, static_cast<float>(noise_rms_pu), random, reading);
-  synthesiser.synthesise_block(snapshot, 1, static_cast<float>(noise_rms_pu), random, reading.waveform);
+  synthesiser.synthesise_block(snapshot, 1, field_voltage_gain_, static_cast<float>(noise_rms_pu), random,
+                               reading.waveform);
 }
 
 void Transducer::read_with_faults(const UnitSnapshot& snapshot, WaveformSynthesiser& synthesiser, float noise_rms_pu,
@@ -64,7 +69,7 @@ void Transducer::read_with_faults(const UnitSnapshot& snapshot, WaveformSynthesi
     const auto gain = static_cast<float>(fault.apply_fault(snapshot.time_ns, reading.measurement));
     WaveformBlock later_block;
     WaveformBlock& source = is_first ? block : later_block;
-    synthesiser.synthesise_block(snapshot, gain, noise_rms_pu, random, source);
+    synthesiser.synthesise_block(snapshot, gain, field_voltage_gain_, noise_rms_pu, random, source);
     const std::int64_t skipped_count =
         is_first ? 0 : synthesiser.find_sample_index(fault.start_ns) - block.first_sample_index;
     for (std::size_t index = std::max<std::int64_t>(skipped_count, 0); index < block.sample_count; ++index) {

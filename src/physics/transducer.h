@@ -48,6 +48,7 @@ class Transducer {
 
   std::uint64_t seed_;
   double noise_rms_pu_;
+  float field_voltage_gain_ = 1;
   /// The intervals that the next block can overlap, or null. On the heap, so that a transducer without a fault fits in
   /// its owner's cache line.
   std::unique_ptr<std::vector<FaultInterval>> faults_;

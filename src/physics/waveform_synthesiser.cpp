@@ -113,15 +113,16 @@ WaveformSynthesiser::WaveformSynthesiser(const PlantConfig& plant)
       turns_per_sample_(plant.frequency_hz / plant.recorder.sample_rate_hz),
       sample_rotation_(make_unit_phasor(turns_per_sample_)) {}
 
-void WaveformSynthesiser::synthesise_block(const UnitSnapshot& snapshot, float voltage_gain, float noise_rms_pu,
-                                           Random random, WaveformBlock& block) {
+void WaveformSynthesiser::synthesise_block(const UnitSnapshot& snapshot, float voltage_gain, float field_voltage_gain,
+                                           float noise_rms_pu, Random random, WaveformBlock& block) {
   const Envelopes envelopes{snapshot.previous_envelope, snapshot.envelope};
   const bool has_steps = snapshot.envelope_steps.count > 0;
-  if (snapshot.time_ns != time_ns_ || envelopes != envelopes_ || voltage_gain != voltage_gain_ || has_steps ||
-      has_steps_) {
+  if (snapshot.time_ns != time_ns_ || envelopes != envelopes_ || voltage_gain != voltage_gain_ ||
+      field_voltage_gain != field_voltage_gain_ || has_steps || has_steps_) {
     time_ns_ = snapshot.time_ns;
     envelopes_ = envelopes;
     voltage_gain_ = voltage_gain;
+    field_voltage_gain_ = field_voltage_gain;
     has_steps_ = has_steps;
     update_signal(snapshot.envelope_steps.get_steps());
   }
@@ -156,7 +157,10 @@ void WaveformSynthesiser::update_signal(std::span<const EnvelopeStep> steps) {
 
 void WaveformSynthesiser::interpolate_signal(TimeNs start_ns, TimeNs end_ns, Envelopes envelopes,
                                              std::int64_t first_index, std::int64_t end_index) {
-  for (WaveformEnvelope& envelope : envelopes) envelope.voltage_pu *= voltage_gain_;
+  for (WaveformEnvelope& envelope : envelopes) {
+    envelope.voltage_pu *= voltage_gain_;
+    envelope.field_voltage_pu *= field_voltage_gain_;
+  }
   const float fraction_step = 1e9F / static_cast<float>(sample_rate_hz_ * std::max<TimeNs>(end_ns - start_ns, 1));
   // From start_ns to the first sample, in billionths of the sampling period.
   const std::int64_t offset = (first_index - floor_div(start_ns, kSecond) * sample_rate_hz_) * kSecond -

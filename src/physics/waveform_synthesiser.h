@@ -13,8 +13,8 @@ class WaveformSynthesiser {
   explicit WaveformSynthesiser(const PlantConfig& plant);
 
   /// Fills `block` with the samples of the cycle that ends at snapshot.time_ns.
-  void synthesise_block(const UnitSnapshot& snapshot, float voltage_gain, float noise_rms_pu, Random random,
-                        WaveformBlock& block);
+  void synthesise_block(const UnitSnapshot& snapshot, float voltage_gain, float field_voltage_gain, float noise_rms_pu,
+                        Random random, WaveformBlock& block);
 
   /// Returns the index of the first sample at or after `time_ns`.
   [[nodiscard]] std::int64_t find_sample_index(TimeNs time_ns) const;
@@ -36,6 +36,7 @@ class WaveformSynthesiser {
   TimeNs time_ns_ = kNever;
   Envelopes envelopes_;
   float voltage_gain_ = 1;
+  float field_voltage_gain_ = 1;
   bool has_steps_ = false;
   std::int64_t first_sample_index_ = 0;
   std::size_t sample_count_ = 0;

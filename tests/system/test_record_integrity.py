@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import struct
 import tarfile
 from pathlib import Path
 
@@ -106,6 +107,46 @@ def test_spool_of_version_1_is_uploaded():
     assert len(list(Path("plant/nodes").glob("u02.s?/spool*.bin"))) == 6
     with start_plant("--jobs", 1) as plant:
         assert [record["sample_count"] for record in plant.wait_for_records("u02", 6)] == [384] * 6
+
+
+def read_field_voltages_pu(files, name):
+    line = next(line for line in files[f"{name}.cfg"].decode().splitlines() if ",Efd," in line)
+    return [float(line.split(",")[5]) * row[8] for row in struct.iter_unpack("<II8h", files[f"{name}.dat"])]
+
+
+def test_spool_of_version_1_keeps_its_field_voltage_in_a_plant_with_a_high_ceiling():
+    voltages_pu = []
+    for ceiling_pu in (6, 20):
+        with tarfile.open(Path(__file__).with_name("spool_version_1.tar.xz")) as archive:
+            archive.extractall(str(ceiling_pu))
+        with start_plant("--set", f"regulator.kp={ceiling_pu}", "--jobs", 1, directory=f"{ceiling_pu}/plant") as plant:
+            name = plant.wait_for_records("u02", 6)[0]["name"]
+            voltages_pu.append(read_field_voltages_pu(download_files(plant, [f"{name}.cfg", f"{name}.dat"]), name))
+    assert voltages_pu[0] == voltages_pu[1]
+
+
+@pytest.mark.parametrize("is_spooled", [False, True])
+def test_record_covers_a_high_field_ceiling(is_spooled):
+    scenario = write_scenario(f"""
+        unit.u02.regulator = {{model = "SEXS", kp = 20, k = 400}}
+        event = [{{at_ms = 300, type = "grid_fault", reactance_pu = 0.1, duration_ms = 50}},
+                 {"{at_ms = 0, type = 'crash', target = 'archive*'}" if is_spooled else ""}]""")
+    with start_plant(scenario, *SMALL_PLANT, *SHORT_RECORDS, "--speed", 10) as plant:
+        plant.wait_for_time(1500)
+    peak_pu = max(float(row["field_voltage_pu"]) for row in plant.export_table("machines"))
+    with start_plant(write_scenario("regulator.kp = 6"), *SMALL_PLANT, "--speed", 10) as plant:
+        name = plant.wait_for_records("u02", 6)[-1]["name"]
+        files = download_files(plant, [f"{name}.cfg", f"{name}.dat"])
+    assert peak_pu > 14
+    assert max(read_field_voltages_pu(files, name)) == pytest.approx(peak_pu, rel=0.01)
+
+
+def test_run_with_a_high_field_ceiling_passes_its_check_in_either_release():
+    # Release e01da04 wrote this run, with a `kp` of 20.
+    with tarfile.open(Path(__file__).with_name("run_with_unscaled_field_voltage.tar.xz")) as archive:
+        archive.extractall()
+    assert "3 complete" in run_peerex("check", "run").stdout
+    assert "3 complete" in run_peerex("run", "run/replay.toml", "--runtime", "inprocess", "--output", "replay").stdout
 
 
 def test_records_are_unchanged_by_other_sensor_and_unit_counts():

@@ -93,7 +93,10 @@ RecordSettings RecordStore::choose_settings(RecordKey key) const {
     if (earliest == nullptr || settings.first_cycle < earliest->first_cycle) earliest = &settings;
   }
   if (earliest != nullptr) return *earliest;
-  return get_record_settings(plant_, key.unit < plant_.layout.unit_count ? key.unit : 0);
+  RecordSettings settings = get_record_settings(plant_, key.unit < plant_.layout.unit_count ? key.unit : 0);
+  // An earlier run's spool brings its own settings unless it is of version 1, whose samples are unscaled.
+  if (key.trigger_cycle < settings.first_cycle) settings.field_scale_exponent = 0;
+  return settings;
 }
 
 void RecordStore::rewrite_config(CatalogRecord& record) {

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
 #include <chrono>
+#include <cmath>
 
 #include "config/ratings.h"
 #include "config/schedule.h"
@@ -43,6 +44,7 @@ std::array<WaveformChannel, kWaveformChannelCount> list_channels(const RecordSet
   };
   apply_scale(kFirstVoltageChannel, "kV", settings.voltage_scale_kv);
   apply_scale(kFirstCurrentChannel, "kA", settings.current_scale_ka);
+  channels[kFieldVoltageChannel].scale *= std::ldexp(1.0, settings.field_scale_exponent);
   return channels;
 }
 
@@ -80,7 +82,8 @@ RecordSettings get_record_settings(const PlantConfig& plant, UnitId unit) {
           .cycle_ns = from_us(plant.timing.cycle_us),
           .phase_ns = get_unit_phase_ns(plant, unit),
           .first_cycle = plant.timing.first_cycle,
-          .sensor_count = plant.layout.sensors_per_unit,
+          .sensor_count = static_cast<std::uint16_t>(plant.layout.sensors_per_unit),
+          .field_scale_exponent = static_cast<std::uint16_t>(compute_field_scale_exponent(plant.units[unit].regulator)),
           .retention_count = plant.recorder.retention_count};
 }
 

@@ -27,7 +27,9 @@ struct RecordSettings {
   TimeNs phase_ns = 0;
   /// Of the run that the values come from. It is after the trigger while an archive lacks those of the trigger's run.
   Cycle first_cycle = 0;
-  std::int32_t sensor_count = 0;
+  std::uint16_t sensor_count = 0;
+  /// See compute_field_scale_exponent().
+  std::uint16_t field_scale_exponent = 0;
   std::int32_t retention_count = 0;
 
   bool operator==(const RecordSettings&) const = default;
