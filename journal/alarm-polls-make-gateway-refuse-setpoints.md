@@ -10,6 +10,6 @@ link that had ever failed, so setpoints waited for over their limit of 1 s.
 **Fix.** It visits only the links from the entry's observer and subject to the root. On a loaded machine the same case then had no
 refusal, and its slowest poll took 0.3 s.
 
-**Remaining limit.** The grouping is still linear in the log, and enough clients can occupy that thread.
+The grouping has since left that thread (`record-list-polls-refuse-setpoints.md`).
 
 **Test.** None in the project fails without the fix, which changes only the time. The tests of the alarms' rows are unchanged.

@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 import tarfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,19 @@ def test_listed_outcome_survives_a_power_loss():
         assert plant.send_request("faults", fault)[0] == 200
         advance_time(plant, 100)
         assert wait_until(lambda: {get_state()} & {"complete", "lost"}, TIMEOUT_S) == {"complete"}
+
+
+@pytest.mark.parametrize("path, status", [("records", 200), ("records/u01_s1_1.dat", 404)])
+def test_gateway_acknowledges_a_setpoint_while_it_reads_an_index(path, status):
+    with ThreadPoolExecutor() as executor, start_plant(*SMALL_PLANT) as plant:
+        # The gateway's read of this FIFO lasts until the test closes it.
+        index_path = Path("plant/operator/unarchived.bin")
+        os.mkfifo(index_path)
+        listing = executor.submit(plant.send_request, path)
+        with index_path.open("wb"):
+            write = executor.submit(plant.send_request, "units/u01/setpoint", {"value_pu": 1.001})
+            assert write.result(60)[0] == 200
+        assert listing.result(TIMEOUT_S)[0] == status
 
 
 def test_damaged_files_are_never_served_and_are_repaired():

@@ -7,6 +7,7 @@
 #include "control/regulator.h"
 #include "core/error.h"
 #include "operator/console/assets.h"
+#include "operator/gateway/worker_thread.h"
 #include "operator/plant/fault_request.h"
 #include "operator/plant/trend_window.h"
 #include "operator/view/alarm_documents.h"
@@ -20,6 +21,10 @@ namespace http = boost::beast::http;
 using nlohmann::json;
 
 constexpr std::size_t kMaxRecordPageSize = 1000;
+
+/// An event loop runs one worker thread for each of these at a time, which bounds their memory and CPU use.
+thread_local CoroutineMutex record_index_mutex;
+thread_local CoroutineMutex alarm_log_mutex;
 
 HttpResponse make_response(std::string body, std::string_view content_type, HttpStatus status = HttpStatus::ok) {
   HttpResponse response(status, 11, std::move(body));
@@ -82,6 +87,15 @@ Awaitable<json> fetch_records(FrontEnd& front_end, std::string name) {
   co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }
 
+/// Reads the indices and calls `visit`, both in a worker thread.
+Awaitable<void> visit_record_index(const FrontEnd& front_end, std::function<void(const RecordIndex&)> visit) {
+  const std::shared_ptr<void> lock = co_await record_index_mutex.acquire_lock();
+  const std::function<void()> task = [&] {
+    visit(RecordIndex(front_end.get_options().directory, front_end.get_model().get_plant()));
+  };
+  co_await run_in_worker_thread(task);
+}
+
 Awaitable<HttpResponse> list_records(const HttpCall& call) {
   FrontEnd& front_end = call.front_end;
   const auto query = call.target.parse_query({"unit", "offset", "limit"});
@@ -90,8 +104,9 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
   const json failures = co_await fetch_records(front_end, std::string());
-  const RecordIndex index(front_end.get_options().directory, front_end.get_model().get_plant());
-  json page = index.list_records(unit, offset, limit);
+  json page;
+  const auto read_page = [&](const RecordIndex& index) { page = index.list_records(unit, offset, limit); };
+  co_await visit_record_index(front_end, read_page);
   page.update(failures);
   co_return make_json_response(page);
 }
@@ -99,8 +114,9 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
 Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string& file_name = call.argument;
   const json failures = co_await fetch_records(call.front_end, std::filesystem::path(file_name).stem());
-  const RecordIndex index(call.front_end.get_options().directory, call.front_end.get_model().get_plant());
-  std::optional<std::string> content = index.read_record_file(file_name);
+  std::optional<std::string> content;
+  const auto read_content = [&](const RecordIndex& index) { content = index.read_record_file(file_name); };
+  co_await visit_record_index(call.front_end, read_content);
   const int archive_count = call.front_end.get_model().get_plant().layout.archive_count;
   if (!content && failures.value("available_archive_count", archive_count) < archive_count) {
     throw HttpError(
@@ -278,7 +294,27 @@ Awaitable<HttpResponse> get_metrics(const HttpCall& call) {
 }
 
 Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
-  co_return make_response(format_alarm_events(call.front_end.get_model()), "text/csv; charset=utf-8");
+  const std::shared_ptr<void> lock = co_await alarm_log_mutex.acquire_lock();
+  const PlantModel& model = call.front_end.get_model();
+  const std::vector<AlarmLogEntry> entries = model.get_alarm_log().list_entries();
+  std::string text;
+  const std::function<void()> task = [&] { text = format_alarm_events(model.get_plant(), entries); };
+  co_await run_in_worker_thread(task);
+  co_return make_response(std::move(text), "text/csv; charset=utf-8");
+}
+
+Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
+  const std::shared_ptr<void> lock = co_await alarm_log_mutex.acquire_lock();
+  const PlantModel& model = call.front_end.get_model();
+  json alarms = describe_active_alarms(model);
+  const auto rows = model.share_alarm_rows();
+  HttpResponse response;
+  const std::function<void()> task = [&] {
+    alarms["log"] = describe_alarm_rows(model.get_plant(), rows.get());
+    response = make_json_response(alarms);
+  };
+  co_await run_in_worker_thread(task);
+  co_return response;
 }
 
 Awaitable<HttpResponse> get_asset(const HttpCall& call) {
@@ -294,7 +330,6 @@ Awaitable<HttpResponse> serve_json(const HttpCall& call) {
 
 json get_plant_document(const HttpCall& call) { return get_status(call.front_end); }
 json get_unit_document(const HttpCall& call) { return get_unit_status(call.front_end, call.argument); }
-json get_alarms_document(const HttpCall& call) { return describe_alarms(call.front_end.get_model()); }
 json get_network_document(const HttpCall& call) { return require_telemetry(call.front_end, "network"); }
 
 constexpr auto kRoutes = std::to_array<HttpRoute>({
@@ -303,7 +338,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {http::verb::get, "/api/v1/units/*/trend", get_unit_trend},
     {http::verb::get, "/api/v1/units/*/setpoint", read_setpoint},
     {http::verb::post, "/api/v1/units/*/setpoint", write_setpoint},
-    {http::verb::get, "/api/v1/alarms", serve_json<get_alarms_document>},
+    {http::verb::get, "/api/v1/alarms", get_alarms},
     {http::verb::get, "/api/v1/alarms/events", get_alarm_events},
     {http::verb::get, "/api/v1/network", serve_json<get_network_document>},
     {http::verb::get, "/api/v1/network/trend", get_network_trend},

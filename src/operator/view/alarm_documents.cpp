@@ -60,12 +60,10 @@ json find_failed_switch(const PlantModel& model, const AlarmKey& key) {
 
 }  // namespace
 
-json describe_alarms(const PlantModel& model) {
+json describe_active_alarms(const PlantModel& model) {
   const PlantConfig& plant = model.get_plant();
-  json alarms{{"stale", model.is_alarm_log_stale()},
-              {"active_stale", model.are_alarms_stale()},
-              {"active", json::array()},
-              {"log", json::array()}};
+  json alarms{
+      {"stale", model.is_alarm_log_stale()}, {"active_stale", model.are_alarms_stale()}, {"active", json::array()}};
   for (const auto& [key, group] : model.get_alarms()) {
     json& row = alarms["active"].emplace_back(describe_key(plant, key));
     row["since_ms"] = to_ms(group.since_ns);
@@ -75,19 +73,29 @@ json describe_alarms(const PlantModel& model) {
     row["causes"] = json::array();
     for (const AlarmKey& cause : group.causes) row["causes"].push_back(get_subject_name(plant, make_change(cause)));
   }
-  std::size_t path_row_count = 0;
-  for (const AlarmRow& row : std::views::reverse(model.get_alarm_rows())) {
-    if (row.key.alarm == Alarm::kPathDown && ++path_row_count > kMaxPathRowCount) continue;
-    alarms["log"].push_back(describe_row(plant, row));
-    if (alarms["log"].size() == kMaxRowCount) break;
-  }
   return alarms;
 }
 
-std::string format_alarm_events(const PlantModel& model) {
-  const PlantConfig& plant = model.get_plant();
+json describe_alarm_rows(const PlantConfig& plant, std::span<const AlarmRow> rows) {
+  json log = json::array();
+  std::size_t path_row_count = 0;
+  for (const AlarmRow& row : std::views::reverse(rows)) {
+    if (row.key.alarm == Alarm::kPathDown && ++path_row_count > kMaxPathRowCount) continue;
+    log.push_back(describe_row(plant, row));
+    if (log.size() == kMaxRowCount) break;
+  }
+  return log;
+}
+
+json describe_alarms(const PlantModel& model) {
+  json alarms = describe_active_alarms(model);
+  alarms["log"] = describe_alarm_rows(model.get_plant(), model.get_alarm_rows());
+  return alarms;
+}
+
+std::string format_alarm_events(const PlantConfig& plant, std::span<const AlarmLogEntry> entries) {
   std::string text = "time_us,observer,subject,alarm,active,lan,detail,unix_ms,earlier_run\n";
-  for (const AlarmLogEntry& entry : model.get_alarm_log().list_entries()) {
+  for (const AlarmLogEntry& entry : entries) {
     const AlarmChange& change = entry.change;
     fmt::format_to(std::back_inserter(text), "{:.3f},{},{},{},{},{},{},{:.3f},{:d}\n", to_us(entry.time_ns),
                    plant.layout.get_node_name(entry.observer), get_subject_name(plant, change), get_name(change.alarm),

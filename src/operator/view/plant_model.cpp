@@ -55,13 +55,14 @@ void PlantModel::expire_acknowledgements() {
 
 void PlantModel::add_alarm_entries(std::span<const AlarmLogEntry> entries) {
   for (const AlarmLogEntry& entry : entries) {
-    if (alarm_log_.add_entry(entry)) alarm_rows_.reset();
+    if (alarm_log_.add_entry(entry)) alarm_rows_ = {};
   }
 }
 
-const std::vector<AlarmRow>& PlantModel::get_alarm_rows() const {
-  if (!alarm_rows_) alarm_rows_ = build_alarm_rows(plant_, alarm_log_.list_entries());
-  return *alarm_rows_;
+const std::shared_future<std::vector<AlarmRow>>& PlantModel::share_alarm_rows() const {
+  if (!alarm_rows_.valid())
+    alarm_rows_ = std::async(std::launch::deferred, build_alarm_rows, std::cref(plant_), alarm_log_.list_entries());
+  return alarm_rows_;
 }
 
 bool PlantModel::is_view_stale() const {

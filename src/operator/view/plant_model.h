@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <future>
 #include <map>
 
 #include "config/plant.h"
@@ -56,7 +57,9 @@ class PlantModel {
   [[nodiscard]] std::uint32_t get_alarm_mask() const { return alarm_mask_; }
   [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarm_log_; }
   /// Oldest first. The first call after a change of the log is O(its size).
-  [[nodiscard]] const std::vector<AlarmRow>& get_alarm_rows() const;
+  [[nodiscard]] const std::vector<AlarmRow>& get_alarm_rows() const { return share_alarm_rows().get(); }
+  /// As get_alarm_rows(), but only copies the entries. The first thread that reads the result groups them.
+  [[nodiscard]] const std::shared_future<std::vector<AlarmRow>>& share_alarm_rows() const;
   /// Returns whether plant time has stopped, the view has expired, or this process was stopped after building it.
   [[nodiscard]] bool is_view_stale() const;
   /// A status is also stale if its node has been declared dead since.
@@ -109,7 +112,7 @@ class PlantModel {
   std::uint32_t alarm_mask_ = 0;
   std::vector<UnitAlarms> unit_alarms_;
   AlarmLog alarm_log_;
-  mutable std::optional<std::vector<AlarmRow>> alarm_rows_;
+  mutable std::shared_future<std::vector<AlarmRow>> alarm_rows_;
 };
 
 }  // namespace peerex
