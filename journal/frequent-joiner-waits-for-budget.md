@@ -9,6 +9,6 @@
   - A sensor error near four times the noise changed the set of sensors in every few cycles. A joiner now leaves such a sensor out until it has joined.
   - A joiner with one sensor and 80% loss still swung the field voltage by over 2 pu in 22 of 75 runs. Three drivers now spend their budget only from its third request in a row.
     From the second, 15 runs still failed.
-- **Left:** a joiner that hears fewer than three driving peers depends on the budget (an expected failure in the same test file).
+- **Later:** the joiner [asks one peer](joiner-asks-one-peer.md), which replaced the turns.
 - **Cost:** one spare bit of the peer state, and 2 cycles for a noisy joiner that misses both sensors and a driving peer. Digests change where a joiner misses sensors.
 - **Tests:** `test_controller_with_one_noisy_sensor_rejoins_twenty_times_a_second`, `test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers` and `test_lossy_joiner_with_one_sensor_does_not_swing_the_field`.

@@ -6,6 +6,6 @@
 - **Cause:** the turns assumed that each driver can serve the joiner, and that each bridge has three right commands.
 - **Fix:** after one round of turns, the drivers use their budget, for at most one burst in 4,096 cycles of consecutive requests. A driver takes no turn for
   512 cycles after a witness shows that one was not outvoted.
-- **Left:** a joiner that only one driver hears cannot match it if that driver also misses one of its sensors (an expected failure). It follows the peer with the most sensors, and cannot know who hears it.
+- **Later:** the joiner [asks one peer](joiner-asks-one-peer.md), which replaced the turns.
 - **Cost:** beside a slow or wrong controller, a frequent joiner again waits for the budget.
 - **Tests:** `test_noisy_joiner_matches_although_a_driver_cannot_take_its_turn` and `test_turns_for_a_joiner_stop_if_a_bridge_fires_them`.

@@ -148,7 +148,6 @@ def test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers(sensors
               f'repeat_count = {4000 // interval_ms}, repeat_interval_ms = {interval_ms}}}'])
 
 
-@pytest.mark.xfail(strict=True, reason="the peer's budget for leaving sensors out is spent")
 def test_controller_with_one_noisy_sensor_and_one_peer_rejoins_twenty_times_a_second():
     test_noisy_joiner_matches_despite_a_marginal_sensor_or_unheard_peers("2-6", CUT_FROM_TWO_PEERS, 50)
 
@@ -159,8 +158,7 @@ def make_isolation(node: str, peers: str, direction: str = "both") -> str:
 
 @pytest.mark.parametrize("sensors, isolations", [
     ("s[2-6]", [("c2", "c4", "out")]), ("s[3-6]", [("s1", "c4")]),
-    pytest.param("s[3-6]", [("c2", "c[34]", "out"), ("s2", "c[14]")], marks=pytest.mark.xfail(
-        strict=True, reason="the joiner follows the peer with the most sensors, which does not hear it"))])
+    ("s[3-6]", [("c2", "c[34]", "out"), ("s2", "c[14]")])])
 def test_noisy_joiner_matches_although_a_driver_cannot_take_its_turn(sensors, isolations):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 50, repeat_count = 6, '
              "repeat_interval_ms = 500}")
@@ -175,10 +173,11 @@ def test_turns_for_a_joiner_stop_if_a_bridge_fires_them():
 
 
 def test_gateway_that_reaches_no_controller_does_not_excuse_a_slow_rejoin():
-    # The joiner cannot match, because the only peer that hears it lacks one of its sensors.
-    events = ['{at_ms = 50, type = "isolate", target = "gateway2"}', make_isolation("c2", "s[3-6]"),
-              make_isolation("c2", "c[34]", "out"), make_isolation("s2", "c[14]"),
-              '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 5}']
+    # The joiner waits for the budget of its only peer, which one bridge cannot outvote.
+    events = ['{at_ms = 50, type = "isolate", target = "gateway2"}', make_isolation("c2", "s[2-6]"),
+              make_isolation("c2", "c[34]"), make_isolation("b1", "c[234]", "in"),
+              '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 5, repeat_count = 20, '
+              "repeat_interval_ms = 50}"]
     run_unit(1500, "sensor.noise_rms_pu = 0.004\noperators = {rate_per_s = 4000, step_pu = 1e-5}", events, 1)
     assert json.loads(Path("run/report.json").read_text())["promises"]["rejoin"]["verdict"] == "fail"
 
@@ -200,10 +199,20 @@ def test_runback_of_a_limiter_explains_the_swing_of_the_load_angle():
     assert "Verdict: outside" in run_unit(12000, settings, [], 1)
 
 
-def test_lossy_joiner_with_one_sensor_does_not_swing_the_field():
-    run_unit(5000, f"seed = 24\n{NOISY_STABILISER}",
+@pytest.mark.parametrize("loss_ratio, duration_ms", [(0.5, 20000), (0.7, 20000), (0.8, 5000)])
+def test_lossy_joiner_with_one_sensor_does_not_swing_the_field(loss_ratio, duration_ms):
+    run_unit(duration_ms, f"seed = 24\n{NOISY_STABILISER}",
              ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[2-6]"}',
-              '{at_ms = 200, type = "link_noise", target = "u01.c2/*", loss_ratio = 0.8}'])
+              f'{{at_ms = 200, type = "link_noise", target = "u01.c2/*", loss_ratio = {loss_ratio}}}'])
+
+
+@pytest.mark.parametrize("events", [[], pytest.param([make_isolation("c2", "c[34]")], marks=pytest.mark.xfail(
+    strict=True, reason="journal/joiner-asks-one-peer.md"))])
+def test_noisy_joiner_rejoins_twenty_times_a_second_beside_a_bridge_that_hears_one_peer(events):
+    pause = ('{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 3, repeat_count = 48, '
+             "repeat_interval_ms = 50}")
+    run_unit(3000, "seed = 5401\nplant.bridges_per_unit = 6\nsensor.noise_rms_pu = 0.002",
+             [make_isolation("c2", "s[2-6]"), pause, make_isolation("b1", "c[234]", "in"), *events])
 
 
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():

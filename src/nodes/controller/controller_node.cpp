@@ -97,6 +97,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_.begin_cycle(replica_input);
   if (is_joining && state.is_driving() && std::ranges::any_of(peers, &PeerState::has_sensor_probation))
     sensors_.adopt_probation();
+  if (selected && !state.is_driving() && !replica_.has_match()) sensors_.ask_next_peer(replica_input, *selected);
   server_.serve_frames();
   if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);

@@ -45,8 +45,15 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
   result.regulator_cycle = newest_cycle;
 }
 
-void adopt_reference_state(const ReplicaInput::PeerStates& peers, PeerState& result) {
-  if (peers.size() == 2) result.regulator = select_reference_peer(peers).regulator;
+/// A peer that serves a joiner continues from its own state, unless that joiner hears all three and can repeat the
+/// vote.
+void adopt_reference_state(const ReplicaInput& input, bool follows_one_peer, PeerState& result) {
+  if (input.driving_peers.size() != 2) return;
+  if (input.serving_peer != nullptr) {
+    result.regulator = input.serving_peer->regulator;
+  } else if (follows_one_peer) {
+    result.regulator = select_reference_peer(input.driving_peers).regulator;
+  }
 }
 
 /// Bounds the difference of each component and of any sum of components; errors of opposite sign cannot cancel.
@@ -241,8 +248,10 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.sample_count = input.sample_count;
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
   state_.missing_sensor_mask = input.missing_sensor_mask;
+  state_.reference_index = input.reference_index;
   state_.has_sensor_probation = input.has_sensor_probation;
-  state_.hears_all_peers = input.driving_peers.size() + 1 == kControllersPerUnit;
+  state_.hears_all_peers =
+      input.driving_peers.size() + (state_.is_driving() ? input.joining_peers.size() : 0) + 1 == kControllersPerUnit;
   state_.regulator_cycle = cycle_;
   return output;
 }
@@ -360,12 +369,12 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
       (are_peers_late && shadow->previous_version != target->version)) {
     // Two peers that do not hear each other keep different states, whose mean matches neither.
     const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
-    if (follows_one_peer) adopt_reference_state(input.driving_peers, state_);
+    adopt_reference_state(input, follows_one_peer, state_);
     shadow = Shadow{match_count,    *target, state_.regulator, follows_one_peer, shadow ? shadow->setpoint.version : 0,
                     previous_result};
     return;
   }
-  if (shadow->follows_one_peer) adopt_reference_state(input.driving_peers, state_);
+  adopt_reference_state(input, shadow->follows_one_peer, state_);
   // A peer that drove through the shadow cycles has every acknowledged version, so an uncommitted higher one is
   // dropped.
   begin_driving(*target, absent_mask);

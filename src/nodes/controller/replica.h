@@ -21,6 +21,7 @@ struct ReplicaInput {
   std::uint8_t sample_count = 0;
   std::uint8_t excluded_sensor_mask = 0;
   std::uint8_t missing_sensor_mask = 0;
+  std::uint8_t reference_index = 0;
   bool has_sensor_probation = false;
   /// Skips the vote on the regulator state, for a joiner that may hear only this controller and so cannot repeat it.
   bool keeps_own_state = false;
@@ -30,6 +31,8 @@ struct ReplicaInput {
   PeerStates driving_peers;
   PeerStates joining_peers;
   const Witness* witness = nullptr;
+  /// The element of driving_peers that this joiner asks to leave sensors out, or nullptr.
+  const PeerState* serving_peer = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
   /// The latest cycle of a driving state that arrived in this step: of any age, or in the future if a clock is wrong.
@@ -77,6 +80,8 @@ class Replica {
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
+  /// Returns whether this joiner computed the previous cycle in shadow, and matched a peer.
+  [[nodiscard]] bool has_match() const { return joining_->shadow && joining_->shadow->match_count > 0; }
   /// The state to publish.
   [[nodiscard]] const PeerState& get_state() const { return state_; }
   /// The setpoint that regulate() uses.

@@ -11,40 +11,46 @@ namespace {
 
 /// In multiples of sensor.noise_rms_pu, the distance between the medians of two sets of right sensors.
 constexpr double kMaxNoiseFactor = 4;
-/// Fewer sensors mean more noise and a weaker vote. So a driving controller leaves some out in at most one of this many
-/// cycles, after a burst of kMaxSharedCycleCount, however often a faulty peer rejoins.
+/// Fewer sensors mean more noise and a weaker vote. So a driver that is not outvoted leaves some out in at most one of
+/// this many cycles, after a burst of kMaxSharedCycleCount, however often a faulty peer rejoins.
 constexpr Cycle kSharingIntervalCycles = 32;
 constexpr Cycle kMaxSharedCycleCount = 16;
 /// A match needs consecutive cycles, so a spent budget first refills to this many.
 constexpr Cycle kMinSharedCycleCount = 6;
-/// Three drivers spend none of it on a joiner whose links are too lossy to follow them for this many cycles in a row.
-constexpr Cycle kMinRequestCycleCount = 2;
-/// A joiner that a whole burst has not helped gets only turns until it has asked for this long.
+/// A peer answers a request in the next cycle, and the joiner sees the result in the one after.
+constexpr Cycle kRequestDelayCycles = 2;
+/// A suspended driver spends at most one burst on a joiner until that has asked for this long.
 constexpr Cycle kMaxRequestCycleCount = 4096;
-/// A driver takes no turn for this long after one that was not outvoted, as beside a wrong peer or a cut-off bridge.
-constexpr Cycle kTurnSuspensionCycles = 512;
+/// A driver needs its budget for this long after it was not outvoted, as beside a wrong peer or a cut-off bridge.
+constexpr Cycle kSuspensionCycles = 512;
 
 bool has_fired_no_peer_command(const ReplicaInput& input) {
   return input.witness != nullptr && (input.witness->heard_mask & input.own_mask) != 0 &&
          std::ranges::count(input.driving_peers, double{input.witness->fired_command}, &PeerState::command) == 0;
 }
 
-/// Returns the number of driving peers with a lower controller index.
-int get_driver_rank(const ReplicaInput& input) {
-  return std::popcount(input.driving_peer_mask & (input.own_mask - 1U));
+std::uint8_t get_controller_index(std::uint8_t own_mask) {
+  return static_cast<std::uint8_t>(std::countr_zero(own_mask));
+}
+
+bool is_asked_by(const ReplicaInput& input, const PeerState& joiner) {
+  return joiner.reference_index == get_controller_index(input.own_mask);
 }
 
 /// Returns the joiner whose missing sensors this driving controller leaves out, or nullptr. A joiner needs to match
-/// only one peer, so the first driver serves the joiner that misses the fewest, and the second the other one.
+/// only one peer. Of three drivers, that is the one it asks. Of two, the first serves the joiner that misses the fewest
+/// sensors, and the second the other one.
 const PeerState* select_served_joiner(const ReplicaInput& input) {
   ReplicaInput::PeerStates followers;
   for (const PeerState* peer : input.joining_peers) {
-    if (peer->regulator_cycle == input.cycle - 1) followers.push_back(peer);
+    if (peer->regulator_cycle == input.cycle - 1 && (input.driving_peers.size() < 2 || is_asked_by(input, *peer)))
+      followers.push_back(peer);
   }
   if (followers.empty()) return nullptr;
   const auto [first, last] = std::ranges::minmax(
       followers, {}, [](const PeerState* peer) { return std::popcount(peer->missing_sensor_mask); });
-  return get_driver_rank(input) == 0 ? first : last;
+  const PeerState* const joiner = (input.driving_peer_mask & (input.own_mask - 1U)) == 0 ? first : last;
+  return joiner->missing_sensor_mask != 0 ? joiner : nullptr;
 }
 
 }  // namespace
@@ -91,11 +97,44 @@ std::uint8_t SensorInputs::share_sensors(ReplicaInput& input, bool is_joining, S
   return get_missing_mask(selected) | outlier_mask;
 }
 
-std::uint8_t SensorInputs::share_with_reference_peer(const ReplicaInput& input, SelectedMeasurement& selected) {
-  if (input.driving_peers.empty()) return reference_mask_ = 0;
-  const PeerState& peer = select_reference_peer(input.driving_peers);
+std::uint8_t SensorInputs::share_with_reference_peer(ReplicaInput& input, SelectedMeasurement& selected) {
+  if (input.driving_peers.empty()) {
+    if (!input.late_peers.empty())
+      input.reference_index = get_controller_index(select_reference_peer(input.late_peers).own_mask);
+    return reference_mask_ = 0;
+  }
+  const auto asked = std::ranges::find(input.driving_peers, own_request_.peer_mask, &PeerState::own_mask);
+  const bool is_continued = own_request_.last_cycle == input.cycle - 1 && asked != input.driving_peers.end();
+  const PeerState& peer = is_continued ? **asked : select_reference_peer(input.driving_peers);
   const bool has_vote = std::popcount(selected.sensor_mask) >= kMinVotingSampleCount;
-  if (has_vote) {
+  update_reference_mask(peer, selected);
+  if ((get_missing_mask(selected) | reference_mask_) == 0) return 0;
+  own_request_ = {is_continued ? own_request_.first_cycle : input.cycle, input.cycle, peer.own_mask};
+  input.serving_peer = &peer;
+  input.reference_index = get_controller_index(peer.own_mask);
+  if (reference_mask_ != 0) omit_sensors(reference_mask_, input.cycle, !has_vote && peer.has_sensor_vote, selected);
+  return reference_mask_;
+}
+
+void SensorInputs::ask_next_peer(ReplicaInput& input, const SelectedMeasurement& selected) {
+  if (input.serving_peer == nullptr || input.driving_peers.size() == 1 ||
+      input.cycle < own_request_.first_cycle + kRequestDelayCycles)
+    return;
+  ReplicaInput::PeerStates peers = input.driving_peers;
+  std::ranges::rotate(peers, std::ranges::find(peers, input.serving_peer) + 1);
+  peers.pop_back();
+  const auto preferred = std::ranges::find_if(peers, &PeerState::hears_all_peers);
+  const PeerState& peer = preferred != peers.end() ? **preferred : *peers.front();
+  // The next peer outvotes the same sensors, but need not miss the same.
+  if (input.serving_peer->sample_count < sensor_count_) reference_mask_ = 0;
+  update_reference_mask(peer, selected);
+  own_request_ = {input.cycle, input.cycle, peer.own_mask};
+  input.reference_index = get_controller_index(peer.own_mask);
+  input.missing_sensor_mask = get_missing_mask(selected) | reference_mask_;
+}
+
+void SensorInputs::update_reference_mask(const PeerState& peer, const SelectedMeasurement& selected) {
+  if (std::popcount(selected.sensor_mask) >= kMinVotingSampleCount) {
     // With a vote of its own, a joiner outvotes a wrong sensor as its peer does.
     reference_mask_ = peer.sample_count < sensor_count_ ? peer.missing_sensor_mask : 0;
   } else {
@@ -103,32 +142,32 @@ std::uint8_t SensorInputs::share_with_reference_peer(const ReplicaInput& input, 
     reference_mask_ |= peer.missing_sensor_mask;
     if ((selected.sensor_mask & ~reference_mask_) == 0) reference_mask_ = peer.missing_sensor_mask;
   }
-  if (reference_mask_ != 0) omit_sensors(reference_mask_, input.cycle, !has_vote && peer.has_sensor_vote, selected);
-  return reference_mask_;
 }
 
 void SensorInputs::share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected) {
-  if (last_turn_cycle_ == input.cycle - 1 && has_fired_no_peer_command(input)) fired_turn_cycle_ = input.cycle;
-  const PeerState* const joiner = select_served_joiner(input);
-  if (joiner == nullptr || joiner->missing_sensor_mask == 0) return;
+  if (last_unbudgeted_cycle_ == input.cycle - 1 && has_fired_no_peer_command(input)) suspension_cycle_ = input.cycle;
+  if (std::ranges::none_of(input.joining_peers, &PeerState::missing_sensor_mask)) return;
   if (requests_.last_cycle != input.cycle - 1 || requests_.cycle_count == kMaxRequestCycleCount) requests_ = {};
   requests_.last_cycle = input.cycle;
   ++requests_.cycle_count;
+  const PeerState* const joiner = select_served_joiner(input);
+  // A cycle with all sensors and the vote on the state bounds the drift for a joiner that never joins.
+  if (joiner == nullptr || requests_.served_cycle_count == kMaxSharedCycleCount) {
+    requests_.served_cycle_count = 0;
+    return;
+  }
+  ++requests_.served_cycle_count;
+  input.keeps_own_state = !joiner->hears_all_peers && is_asked_by(input, *joiner);
 
-  constexpr int kDriverCount = kControllersPerUnit - 1;
-  if (input.driving_peers.size() + 1 != kDriverCount) {
+  if (input.driving_peers.size() < 2) {
     spend_budget(*joiner, input.cycle, selected);
-  } else if (!joiner->hears_all_peers) {
-    input.keeps_own_state =
-        requests_.cycle_count > kMinRequestCycleCount && spend_budget(*joiner, input.cycle, selected);
-  } else if (requests_.cycle_count > kDriverCount && requests_.budget_cycle_count < kMaxSharedCycleCount &&
+  } else if (input.cycle < suspension_cycle_ || input.cycle >= suspension_cycle_ + kSuspensionCycles) {
+    // The joiner asks only one peer, so the other two outvote this command and state.
+    if (omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected)) last_unbudgeted_cycle_ = input.cycle;
+  } else if (requests_.cycle_count > kRequestDelayCycles && requests_.budget_cycle_count < kMaxSharedCycleCount &&
              spend_budget(*joiner, input.cycle, selected)) {
-    // A round of turns gives no match if one driver does not hear the joiner, or one of its sensors.
+    // The delay has sent the joiner to another peer first, if it hears one.
     ++requests_.budget_cycle_count;
-  } else if ((input.cycle - get_driver_rank(input)) % kDriverCount == 0 &&
-             (input.cycle < fired_turn_cycle_ || input.cycle >= fired_turn_cycle_ + kTurnSuspensionCycles)) {
-    // Taking turns needs no budget, because the other two drivers outvote this command and state.
-    if (omit_sensors(joiner->missing_sensor_mask, input.cycle, false, selected)) last_turn_cycle_ = input.cycle;
   }
 }
 

@@ -32,18 +32,31 @@ class SensorInputs {
   /// because a regulator can amplify the noise of one sensor beyond the tolerance of a match. Returns the value for
   /// PeerState::missing_sensor_mask.
   [[nodiscard]] std::uint8_t share_sensors(ReplicaInput& input, bool is_joining, SelectedMeasurement& selected);
+  /// Call it after share_sensors() if a joiner has no match. Once the peer that it asked has had the time to answer,
+  /// this changes the request in `input`: that peer may not hear the joiner, or may have no budget.
+  void ask_next_peer(ReplicaInput& input, const SelectedMeasurement& selected);
 
  private:
+  /// Consecutive cycles in which this joiner asked one peer to leave sensors out.
+  struct OwnRequest {
+    Cycle first_cycle = kNoCycle;
+    Cycle last_cycle = kNoCycle;
+    std::uint8_t peer_mask = 0;
+  };
+
   /// Consecutive cycles in which a joiner missed sensors.
   struct RequestSeries {
     Cycle last_cycle = kNoCycle;
     Cycle cycle_count = 0;
-    /// Those in which the budget replaced the turns.
+    /// Those in which this driver was suspended and spent its budget.
     Cycle budget_cycle_count = 0;
+    /// The latest consecutive ones in which this driver was asked.
+    Cycle served_cycle_count = 0;
   };
 
   /// The joiner's side of share_sensors(). Returns reference_mask_.
-  std::uint8_t share_with_reference_peer(const ReplicaInput& input, SelectedMeasurement& selected);
+  std::uint8_t share_with_reference_peer(ReplicaInput& input, SelectedMeasurement& selected);
+  void update_reference_mask(const PeerState& peer, const SelectedMeasurement& selected);
   /// The driving controller's side. It sets input.keeps_own_state.
   void share_with_joiner(ReplicaInput& input, SelectedMeasurement& selected);
   /// Leaves out the sensors that `joiner` misses, if the budget allows. Returns whether it did.
@@ -66,9 +79,10 @@ class SensorInputs {
   /// When the budget for leaving sensors out is full again.
   Cycle sharing_refill_cycle_ = kNoCycle;
   RequestSeries requests_;
-  Cycle last_turn_cycle_ = kNoCycle;
-  /// When a witness last showed that this controller's turn was not outvoted.
-  Cycle fired_turn_cycle_ = kNoCycle;
+  OwnRequest own_request_;
+  Cycle last_unbudgeted_cycle_ = kNoCycle;
+  /// When a witness last showed that the command of such a cycle was not outvoted.
+  Cycle suspension_cycle_ = kNoCycle;
   bool has_budget_ = true;
   /// The sensors that this controller, while it joins, leaves out for its reference peer.
   std::uint8_t reference_mask_ = 0;

@@ -47,8 +47,10 @@ struct PeerState {
   std::uint8_t missing_sensor_mask = 0;
   /// See SensorSupervisor::has_own_probation().
   bool has_sensor_probation = false;
-  /// The step had the states of three driving peers.
+  /// The step had the states of three peers. A joiner counts only driving ones.
   bool hears_all_peers = false;
+  /// While joining: the controller that is asked to leave out missing_sensor_mask.
+  std::uint8_t reference_index = 0;
   /// While driving: `target` is synced. While joining: it was committed, that is, in force and synced by a quorum.
   bool is_target_durable = false;
   /// Controllers have driven without a gap since before `target` was assigned. A committed setpoint that they lack is

@@ -27,7 +27,8 @@ struct PeerStateMessage {
   std::uint8_t excluded_sensor_mask = 0;
   /// With `has_missed_version`, the result of encode_missed_version(). No peer uses the command of a joiner.
   float command = 0;
-  std::uint64_t setpoint_version : 59 = 0;
+  std::uint64_t setpoint_version : 57 = 0;
+  std::uint64_t reference_index : 2 = 0;
   std::uint64_t has_missed_version : 1 = 0;
   std::uint64_t absent_mask : kControllersPerUnit = 0;
   double setpoint_pu = 0;
@@ -77,6 +78,7 @@ template <typename Target, typename Source>
       .excluded_sensor_mask = state.excluded_sensor_mask,
       .command = has_missed_version ? encode_missed_version(state) : static_cast<float>(state.command),
       .setpoint_version = state.target.version,
+      .reference_index = state.reference_index,
       .has_missed_version = has_missed_version,
       .absent_mask = state.absent_mask,
       .setpoint_pu = state.target.value_pu,
@@ -95,6 +97,7 @@ template <typename Target, typename Source>
               static_cast<std::uint8_t>(message.missing_sensor_mask_high << 4U | message.missing_sensor_mask_low),
           .has_sensor_probation = message.has_sensor_probation,
           .hears_all_peers = message.hears_all_peers,
+          .reference_index = static_cast<std::uint8_t>(message.reference_index),
           .is_target_durable = message.is_target_durable,
           .is_target_latest = message.is_target_latest,
           .absent_mask = static_cast<std::uint8_t>(message.absent_mask),
