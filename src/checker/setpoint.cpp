@@ -248,10 +248,14 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   constexpr double kRoundingPu = 1e-9;
   const TimeNs earliest_ns = evidence.station.window.end_ns - kInFlightCycleCount * evidence.cycle_ns;
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-    if (attempt.has_reply() || attempt.sent_ns < earliest_ns) continue;
+    if (attempt.has_reply()) continue;
+    // A running gateway can take longer, if the disks are slow.
+    const IntervalSet& stopped = evidence.station.faults.get_node(attempt.gateway).stopped;
+    if (attempt.sent_ns < earliest_ns && stopped.overlaps({attempt.sent_ns, kNever})) continue;
     const auto is_its_event = [&](const EventSpan& span) {
       return span.event->type == EventType::kSetpoint && span.event->target == evidence.unit &&
-             span.interval.start_ns >= earliest_ns && span.event->value_pu == attempt.request.value_pu;
+             span.interval.start_ns >= std::min(earliest_ns, attempt.sent_ns) &&
+             span.event->value_pu == attempt.request.value_pu;
     };
     // The traffic of [operators] is in flight however long the run is.
     if (std::ranges::none_of(evidence.station.faults.get_spans(), is_its_event)) continue;
