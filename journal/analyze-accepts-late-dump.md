@@ -16,9 +16,11 @@
 distant archives: 5 of 600 failed before the last three fixes, and 0 of 2,400 after them. In 800 of those the dump decided the rate by construction.
 The result is still an estimate with fitted constants, and no proof.
 
+A tester then noted that the estimate ignored `disk_sync_us`. It now adds the four syncs of a commit.
+
 **Rejected.** Refusing every overloaded port would refuse the walkthrough's plant, which passes. Congestion control was not tried.
 
 **Cost.** `analyze` can refuse a slow link that would work. The reference plant's lowest accepted trunk stays 450 Mbit/s, but it now refuses
 one of 350 with a `dump_rate_mbit_s` of 50.
 
-**Tests.** The four `test_late_dump_*` tests in `tests/system/test_network_capacity.py` failed without their fixes.
+**Tests.** The five `test_late_dump_*` tests in `tests/system/test_network_capacity.py` failed without their fixes.

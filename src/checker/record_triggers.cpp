@@ -13,6 +13,10 @@ constexpr Cycle kDetectionCycleCount = 3;
 constexpr Cycle kArmingCycleCount = 25;
 constexpr double kArmingMarginPu = 0.03;
 constexpr double kDetectionMarginPu = 0.01;
+/// It must also fire after this many cycles without a trigger in which no sensor's noise reached a threshold.
+constexpr Cycle kMarginalArmingCycleCount = 525;
+constexpr double kNoisePeakToRmsRatio = 4;
+constexpr double kMinArmingMarginPu = 0.001;
 
 struct TriggerCause {
   /// From the last instant at which the cause was certainly absent to the first at which it was certainly present.
@@ -30,6 +34,8 @@ std::vector<TriggerCause> find_trigger_causes(const UnitEvidence& evidence) {
   }
   const RecorderConfig& recorder = station.plant.recorder;
   Cycle inside_count = 0;
+  Cycle marginal_count = 0;
+  const double noise_margin_pu = kMinArmingMarginPu + kNoisePeakToRmsRatio * station.plant.sensor.noise_rms_pu;
   Cycle outside_count = 0;
   TimeNs armed_ns = kNever;
   const bool has_switching_triggers = station.run.has_switching_triggers();
@@ -47,6 +53,11 @@ std::vector<TriggerCause> find_trigger_causes(const UnitEvidence& evidence) {
     inside_count = margin_pu > kArmingMarginPu ? inside_count + 1 : 0;
     outside_count = margin_pu < -kDetectionMarginPu ? outside_count + 1 : 0;
     if (inside_count >= kArmingCycleCount) armed_ns = time_ns;
+    marginal_count = margin_pu > noise_margin_pu ? marginal_count + 1 : 0;
+    if (marginal_count >= kMarginalArmingCycleCount) {
+      const TimeNs start_ns = time_ns - (kMarginalArmingCycleCount - 1) * evidence.cycle_ns;
+      armed_ns = armed_ns == kNever ? start_ns : std::max(armed_ns, start_ns);
+    }
     if (outside_count == kDetectionCycleCount && armed_ns != kNever) {
       causes.push_back({{std::exchange(armed_ns, kNever), time_ns}, "a voltage outside the trigger band"});
     }

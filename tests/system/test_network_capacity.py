@@ -225,3 +225,11 @@ def test_late_dump_of_only_the_unit_behind_a_slow_uplink_is_refused():
         network.preemption = true
         recorder = {pre_trigger_ms = 4000, post_trigger_ms = 100, dump_rate_mbit_s = 30}
         link."?.u01/up".rate_mbit_s = 20""")
+
+
+def test_late_dump_to_slow_disks_is_refused():
+    check_dump_if_accepted("""
+        duration_ms = 7500
+        event = [{at_ms = 1200, type = "trigger_record", target = "u01"}]
+        plant.unit_count = 1
+        timing.disk_sync_us = 1000000""")

@@ -240,6 +240,9 @@ std::string format_background_warning(const NetworkAnalysis& analysis, LanId lan
       text.insert(text.size() - 1,
                   fmt::format("; recorder.dump_rate_mbit_s is {:g}", analysis.plant.recorder.dump_rate_mbit_s));
     }
+    constexpr double kSlowSyncUs = 50'000;
+    if (static_cast<BackgroundTask>(index) == BackgroundTask::kDump && analysis.plant.timing.disk_sync_us > kSlowSyncUs)
+      text += "  that includes four syncs of timing.disk_sync_us each\n";
   }
   return text;
 }

@@ -28,6 +28,8 @@ constexpr double kMeanTriggerIntervalCycles = 128;
 constexpr double kCreditTurnaroundCycles = 3;
 /// From the trigger to the first credit, and from the last chunk to the synced outcome.
 constexpr double kDumpOverheadCycles = 500;
+/// A commit syncs the files, each of their two names, and the index, in turn.
+constexpr double kCommitSyncCount = 4;
 /// A dropped chunk stalls its window. This fraction of the time is added for each multiple of its spare rate that a
 /// port is offered.
 constexpr double kOverloadPenalty = 0.02;
@@ -234,7 +236,8 @@ class BackgroundEstimator {
 
     const double post_trigger_us = 1000.0 * recorder.post_trigger_ms;
     const auto complete_estimate = [&](BackgroundEstimate estimate, int unit_count) {
-      estimate.time_us = std::max(estimate.time_us, post_trigger_us) + kDumpOverheadCycles * cycle_us_;
+      estimate.time_us = std::max(estimate.time_us, post_trigger_us) + kDumpOverheadCycles * cycle_us_ +
+                         kCommitSyncCount * plant_.timing.disk_sync_us;
       estimate.limit_us = post_trigger_us + to_us(compute_record_time_limit_ns(plant_, 1, unit_count));
       return estimate;
     };
