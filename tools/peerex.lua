@@ -41,7 +41,8 @@ local MESSAGES = {
   peer_state = {
     { 0, "uint8", "state", enumerate({ "joining", "driving" }), mask = 0x03 },
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory", "incomplete_store" }), mask = 0x03 },
-    { 2, "uint8", "mode", MODES, mask = 0x07 }, { 4, "float", "command" }, { 8, "uint64", "setpoint_version" },
+    { 2, "uint8", "mode", MODES, mask = 0x07 }, { 4, "float", "command" },
+    { 8, "uint64", "setpoint_version", length = 7 },
     { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
     { false, "uint8", "sensor_count" }, { 3, "uint8", "excluded_sensor_mask" },
     { 1, "uint8", "has_sensor_vote", enumerate({ "no", "yes" }), mask = 0x08 },
@@ -52,6 +53,9 @@ local MESSAGES = {
     { 0, "uint8", "is_target_latest", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
     { 2, "uint8", "hears_all_peers", enumerate({ "no", "yes" }), mask = 0x08 },
+    { 15, "uint8", "reference_index", {}, mask = 0x06 },
+    { 15, "uint8", "has_missed_version", enumerate({ "no", "yes" }), mask = 0x08 },
+    { 15, "uint8", "absent_mask", {}, mask = 0xf0 },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
@@ -190,7 +194,7 @@ local function add_fields(tree, buffer, base_offset, layout)
   for _, entry in ipairs(layout) do
     if entry[1] then
       local offset = base_offset + entry[1]
-      local length = TYPE_BYTES[entry[2]] or buffer:len() - offset
+      local length = entry.length or TYPE_BYTES[entry[2]] or buffer:len() - offset
       if length <= 0 or offset + length > buffer:len() then return end
       local range, field = buffer(offset, length), entry.field
       -- An explicit value lets the double of PEER_STATE_V1 fill a float field.

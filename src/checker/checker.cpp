@@ -116,7 +116,10 @@ MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& as
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
   check_deadline(evidence, assessment);
-  return read_machine_trace(evidence, check_bridges(evidence, assessment, carried), assessment.in_service_ns);
+  MachineTrace trace =
+      read_machine_trace(evidence, check_bridges(evidence, assessment, carried), assessment.in_service_ns);
+  trace.has_missed_cycles = assessment.metrics.missed_cycle_count > 0;
+  return trace;
 }
 
 /// Continues check_control_path().

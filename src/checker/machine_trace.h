@@ -55,6 +55,8 @@ struct MachineTrace {
   IntervalSet diverged;
   /// When no controller drove during a breach of the premise.
   IntervalSet stateless;
+  /// A healthy bridge applied no new command in some cycle of the window.
+  bool has_missed_cycles = false;
   /// From this time on, faults can have given the thermal limiters another heat than the twin's.
   TimeNs unequal_heat_ns = kNever;
   /// The largest distance from the twin that unequal heat would explain, in each kWidthIntervalNs of the window.

@@ -230,6 +230,7 @@ class VoltageChecker {
     const StationEvidence& station = evidence_.station;
     const double noise_pu = station.plant.sensor.noise_rms_pu;
     if (noise_pu == 0 || is_in_cascade_ || station.run.get_info().runtime == "realtime" ||
+        std::ranges::any_of(disturbances_.traces, &MachineTrace::has_missed_cycles) ||
         station.faults.get_equipment_faults().overlaps(
             {std::max(time_ns - kControlLossSettlingNs, in_service_ns_), time_ns + 1}))
       return {};

@@ -199,6 +199,17 @@ def test_capture_matches_the_history_and_the_counters():
         assert captured[row["node"], row["cycle"]] == pytest.approx(expected, abs=1e-6)
 
 
+def test_dissector_separates_the_setpoint_version_from_the_bits_above_it():
+    run_scenario("""
+        duration_ms = 60
+        plant.unit_count = 1
+        event = [{ at_ms = 5, type = "isolate", target = "u01.c1", from = "u01.s1" },
+                 { at_ms = 20, type = "pause", target = "u01.c1", duration_ms = 3 }]""", "--capture", "u01.c1/a")
+    rows = read_capture("peerex.peer_state.state", "peerex.peer_state.setpoint_version")
+    assert {version for version, in rows} == {"0"}
+    assert read_capture("peerex.peer_state.reference_index > 0", "peerex.source_name")[0] == ["u01.c1"]
+
+
 def test_published_peer_state_equals_the_controllers_own():
     run_scenario("""
         duration_ms = 30

@@ -193,6 +193,11 @@ def test_lead_of_a_command_that_fires_after_a_short_clock_step_counts():
              ['{at_ms = 34.7, type = "clock_error", target = "u01.*", offset_us = 293271, duration_ms = 2}'])
 
 
+def test_noise_is_not_named_as_the_cause_if_bridges_miss_commands():
+    summary = run_unit(2000, 'link."?.hall/up".delay_us = 430', [], 1)
+    assert "from the twin's" in summary and "amplifies" not in summary
+
+
 def test_runback_of_a_limiter_explains_the_swing_of_the_load_angle():
     settings = ("seed = 2428\ngenerator = {active_power_pu = 0.95, setpoint_pu = 1.06}\ngrid.fluctuation_pu = 0\n"
                 "regulator = {droop_pu = 0.05, scl_time_s = 0.5, scl_limit_pu = 0.865}")
