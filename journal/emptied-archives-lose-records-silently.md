@@ -10,7 +10,7 @@
 `disk_error`, unless an archive that held it has a newer record of its sensor, which shows retention, or its host does not answer.
 
 **Cost.** One synced write of at most 1 MiB in each 250 cycles with a new outcome. On several hosts, a host that has simulated a run with
-records copies the indices before its next run. The file is not replicated: if another host simulates first, the rows are missing until this one does.
+records copies the indices before its next run. `emptied-archives-lose-records-at-takeover.md` replicates the file.
 
 **Tests.** `test_records_of_archives_that_are_emptied_between_runs_are_listed_as_lost` and
 `test_records_of_archives_that_are_emptied_in_a_stopped_plant_are_listed_as_lost` failed without the fix.

@@ -56,6 +56,11 @@ def spool_records(load, trigger_count):
         advance_plant(load, 200)
 
 
+def wait_for_settled_records(name):
+    paths = [Path(directory, "operator/settled.bin") for directory in ("a", name)]
+    wait_until(lambda: all(map(Path.exists, paths)) and paths[0].read_bytes() == paths[1].read_bytes(), TIMEOUT_S)
+
+
 def count_whole_spools(directory):
     return sum(len(content) >= RECORD_SIZE for content in read_spools(directory).values())
 
@@ -369,3 +374,36 @@ def test_records_of_archives_that_are_emptied_in_a_stopped_plant_are_listed_as_l
         shutil.rmtree(path)
     hosts.start_hosts(*SHARES)
     assert list_states(wait_for_run(hosts, 2)) == ["lost"] * 6
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_records_of_emptied_archives_are_listed_as_lost_without_the_disk_of_their_simulator(hosts, is_replaced):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 500)
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    wait_for_settled_records("b")
+    for name in "acd":
+        hosts.kill_host(name, loses_disk=is_replaced and name == "a")
+    for path in ("d/nodes/archive1", "c/nodes/archive2"):
+        wait_until(lambda: remove_directory(path))
+    hosts.start_hosts(*("acd" if is_replaced else "cd"))
+    assert list_states(wait_for_run(hosts, 2)) == ["lost"] * 6
+
+
+def test_records_that_were_erased_between_two_runs_stay_listed_without_the_disk_of_their_simulator():
+    shares = {**SHARES, "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1", "archive*"]',
+              "c": "racks = [3]", "d": "racks = [4]"}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        hosts.start_hosts(*shares)
+        load = wait_for_run(hosts)
+        inject_fault("trigger_record", "u01")
+        advance_plant(load, 1500)
+        wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+        for run_number in (2, 3):
+            wait_for_settled_records("b")
+            stop_plant(hosts)
+            shutil.rmtree("a")
+            hosts.start_hosts(*shares)
+            assert list_states(wait_for_run(hosts, run_number)) == ["lost"] * 6

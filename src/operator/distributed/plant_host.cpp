@@ -267,6 +267,7 @@ class PlantHost {
       const std::size_t rank = std::ranges::find(hosts, self_) - hosts.begin();
       const bool adds_replicas = rank < std::min(hosts.size(), get_replica_count());
       try_write(options_, [&] { spools_.update_replicas(owner, run.number, adds_replicas); });
+      if (!stop.stop_requested()) try_write(options_, [&] { records_.fetch_settled_records(owner); });
     }
   } catch (const std::exception& error) {
     log_message(fmt::format("the replication of spools has ended: {}", error.what()));
@@ -359,6 +360,7 @@ class PlantHost {
       if (run.is_served_by(host)) hosts.push_back(host);
     }
     try_write(options_, [&] { spools_.collect_spools(hosts, run.number, [&] { return records_.count_copies(); }); });
+    for (const HostId host : hosts) try_write(options_, [&] { records_.fetch_settled_records(host); });
   }
 
   /// Returns whether the history of run `run_number`, which this host simulates, has all changes of the host's disk.

@@ -6,6 +6,7 @@
 #include "history/checksum.h"
 #include "history/unavailable_files.h"
 #include "nodes/archive/catalog.h"
+#include "operator/service/settled_records_file.h"
 
 namespace peerex {
 namespace {
@@ -32,10 +33,9 @@ json make_read_call(const fs::path& path, const std::string& copy_checksum) {
   return {{"call", "read_file"}, {"path", path.string()}, {"checksum", copy_checksum}};
 }
 
-std::optional<json> request_file(HostCalls& calls, HostId host, const fs::path& path,
-                                 const std::string& copy_checksum) {
-  const TimeNs timeout_ns = path.extension() == ".bin" ? kFetchTimeoutNs : kRecordFetchTimeoutNs;
-  json call = make_read_call(path, copy_checksum);
+std::optional<json> request_file(HostCalls& calls, HostId host, json call) {
+  const TimeNs timeout_ns =
+      call.at("path").get<std::string>().ends_with(".bin") ? kFetchTimeoutNs : kRecordFetchTimeoutNs;
   call["max_size"] = kMaxFirstReplyBytes;
   std::optional<json> reply = calls.call_host(host, call, timeout_ns);
   if (!reply || !reply->contains("size")) return reply;
@@ -109,14 +109,22 @@ bool RecordCache::fetch_for_checker(Cycle first_cycle, Cycle compared_cycle,
 SpoolReplication::CopyCounts RecordCache::count_copies() {
   SpoolReplication::CopyCounts counts;
   for (const Archive& archive : archives_) {
-    const json reply = calls_.call_host(archive.host, make_read_call(archive.path / kIndexPath, ""), kFetchTimeoutNs)
-                           .value_or(json::object());
+    const json reply =
+        request_file(calls_, archive.host, make_read_call(archive.path / kIndexPath, "")).value_or(json::object());
     for (const CatalogEntry& entry : decode_entries(reply.value("content", ""), plant_layout_)) {
       if (entry.stage == RecordStage::kComplete)
         ++counts[{get_sensor_node(plant_layout_, entry.key), entry.key.trigger_cycle}];
     }
   }
   return counts;
+}
+
+void RecordCache::fetch_settled_records(HostId host) {
+  json call = make_read_call(PlantDirectory("").get_settled_records_path(), "");
+  call["known_revision"] = read_settled_revision(directory_.get_settled_records_path());
+  const json reply = request_file(calls_, host, call).value_or(json::object());
+  if (reply.contains("content"))
+    replace_file_durably(directory_.get_settled_records_path(), reply.at("content").get_ref<const std::string&>());
 }
 
 RecordCache::FetchResult RecordCache::fetch_archive(const Archive& archive, const RecordFilter& is_selected,
@@ -169,7 +177,8 @@ RecordCache::FetchResult RecordCache::copy_local_index(const Archive& archive) {
 RecordCache::FetchResult RecordCache::fetch_file(HostId host, const fs::path& path, const fs::path& local_path) try {
   const std::uint64_t fetch_number = ++fetch_count_;
   const std::optional<std::string> copy = read_existing_file(local_path);
-  const std::optional<json> reply = request_file(calls_, host, path, copy ? compute_checksum_text(*copy) : "");
+  const std::optional<json> reply =
+      request_file(calls_, host, make_read_call(path, copy ? compute_checksum_text(*copy) : ""));
   if (!reply) return FetchResult::kFailed;
   const std::scoped_lock lock(mutex_);
   const FetchResult result = reply->at("exists") ? FetchResult::kCopied : FetchResult::kMissing;
@@ -204,8 +213,12 @@ json RecordCache::serve_file(const json& request) const {
     return archive.host == self_ &&
            (path == archive.path / kIndexPath || path.parent_path() == archive.path / "records");
   };
-  if (path != PlantDirectory("").get_unarchived_index_path() && std::ranges::none_of(archives_, has_path))
+  if (path == PlantDirectory("").get_settled_records_path()) {
+    if (read_settled_revision(directory_.get_path() / path) <= request.at("known_revision").get<Cycle>())
+      return json::object();
+  } else if (path != PlantDirectory("").get_unarchived_index_path() && std::ranges::none_of(archives_, has_path)) {
     throw InputError("{} is not a file of an archive on this host", path.string());
+  }
   std::optional<std::string> content = read_existing_file(directory_.get_path() / path);
   // If this host has every archive, they release the spools without waiting for any other host.
   const bool has_remote_archive = std::ranges::count(archives_, self_, &Archive::host) < std::ssize(archives_);

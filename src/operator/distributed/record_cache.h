@@ -21,6 +21,9 @@ class RecordCache {
   bool fetch_for_checker(Cycle first_cycle, Cycle compared_cycle, const std::function<bool(HostId)>& is_in_run);
   /// Counts only the archives whose hosts answer.
   [[nodiscard]] SpoolReplication::CopyCounts count_copies();
+  /// Replaces this host's list of settled records if that of `host` is newer. Must not overlap with another such call
+  /// or with a run that this host simulates. Throws std::system_error.
+  void fetch_settled_records(HostId host);
 
   /// Answers another host's "read_file". Throws unless the file is a record or an index of this host.
   [[nodiscard]] nlohmann::json serve_file(const nlohmann::json& request) const;

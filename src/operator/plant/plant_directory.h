@@ -45,6 +45,8 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_unarchived_index_path() const {
     return get_state_directory() / "unarchived.bin";
   }
+  /// Says which archives hold each record; see settled_records_file.h.
+  [[nodiscard]] std::filesystem::path get_settled_records_path() const { return get_state_directory() / "settled.bin"; }
   /// If this file exists, a gateway lists it in place of the archive's own index; see RecordCache.
   [[nodiscard]] std::filesystem::path get_listed_index_path(const std::string& archive_name) const {
     return get_state_directory() / (archive_name + "_index.bin");

@@ -130,6 +130,8 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
   TriggerJournal triggers(directory, plant, hooks.triggers);
   for (const RecordObservation& report : triggers.list_unarchived_records())
     unarchived_index.add_observation(kNoNode, report);
+  for (const RecordObservation& report : unarchived_index.list_erased_records())
+    triggers.add_unarchived_trigger(report);
   const auto add_record_observation = [&](NodeId reporter, const RecordObservation& observation) {
     if (unarchived_index.add_observation(reporter, observation)) triggers.add_unarchived_trigger(observation);
     triggers.add_observation(observation);

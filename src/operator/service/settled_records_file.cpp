@@ -1,5 +1,7 @@
 #include "operator/service/settled_records_file.h"
 
+#include <fstream>
+
 #include "core/file.h"
 
 namespace peerex {
@@ -28,7 +30,16 @@ SettledEntry encode_record(const SettledRecord& record) {
   return entry;
 }
 
+/// The first entry of the file. Its archive_mask of 0 tells it from a record.
+SettledEntry encode_revision(Cycle revision) { return encode_record({{.trigger_cycle = revision}}); }
+
 }  // namespace
+
+Cycle read_settled_revision(const std::filesystem::path& path) {
+  SettledEntry entry;
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(&entry), sizeof entry);
+  return entry == encode_revision(entry.trigger_cycle) ? entry.trigger_cycle : 0;
+}
 
 std::vector<SettledRecord> read_settled_records(const std::filesystem::path& path, const Layout& layout) {
   const std::string content = try_read_file(path).value_or("");
@@ -37,18 +48,17 @@ std::vector<SettledRecord> read_settled_records(const std::filesystem::path& pat
   for (std::size_t offset = 0; offset + sizeof(SettledEntry) <= bytes.size(); offset += sizeof(SettledEntry)) {
     const auto entry = load_value<SettledEntry>(bytes.data() + offset);
     const SettledRecord record{{entry.unit, entry.sensor_index, 0, entry.trigger_cycle}, entry.archive_mask};
-    if (entry == encode_record(record) && is_valid(record.key, layout)) records.push_back(record);
+    if (entry == encode_record(record) && entry.archive_mask != 0 && is_valid(record.key, layout))
+      records.push_back(record);
   }
   return records;
 }
 
-void write_settled_records(const std::filesystem::path& path, const std::vector<SettledRecord>& records) {
-  std::string content;
-  for (const SettledRecord& record : records) {
-    const SettledEntry entry = encode_record(record);
-    content.append(reinterpret_cast<const char*>(&entry), sizeof entry);
-  }
-  replace_file_durably(path, content);
+void write_settled_records(const std::filesystem::path& path, Cycle revision,
+                           const std::vector<SettledRecord>& records) {
+  std::vector<SettledEntry> entries{encode_revision(revision)};
+  for (const SettledRecord& record : records) entries.push_back(encode_record(record));
+  replace_file_durably(path, {reinterpret_cast<const char*>(entries.data()), entries.size() * sizeof(SettledEntry)});
 }
 
 }  // namespace peerex

@@ -20,7 +20,8 @@ void erase_oldest_records(auto& records) {
 UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantConfig& plant,
                                  const std::function<void()>& copy_indices)
     : path_(directory.get_unarchived_index_path()),
-      settled_path_(directory.get_state_directory() / "settled.bin"),
+      settled_path_(directory.get_settled_records_path()),
+      settled_revision_(plant.timing.first_cycle),
       layout_(plant.layout),
       widest_layout_(get_widest_layout(layout_)),
       retention_count_(plant.recorder.retention_count),
@@ -41,6 +42,7 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
       mask &= ~(1U << index);
       may_have_expired |= cycles->contains(record.second) && cycles->at(record.second) > record.first;
     }
+    if (mask != 0 && !settled_records_.contains(record)) unlisted_records_.insert(record);
     if (mask != 0) settled_records_[record] |= mask;
     if (!may_have_expired && !settled_records_.contains(record))
       has_changed_ |= unarchived_records_.emplace(record, RecordLossReason::kDiskError).second;
@@ -103,8 +105,9 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
     mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
                                                                : mask | get_archive_mask(reporter);
     retained_records_.reset();
+    unlisted_records_.erase(record);
     has_changed_ |= unarchived_records_.erase(record) != 0;
-  } else if (!settled_records_.contains(record)) {
+  } else if (!settled_records_.contains(record) || unlisted_records_.contains(record)) {
     is_added = unarchived_records_.emplace(record, observation.reason).second;
     has_changed_ |= is_added;
   }
@@ -127,6 +130,16 @@ std::vector<RecordObservation> UnarchivedIndex::add_erased_records(NodeId node) 
   for (auto& [record, mask] : settled_records_) mask &= ~lost_mask;
   retained_records_.reset();
   erase_oldest_records(unarchived_records_);
+  return triggers;
+}
+
+std::vector<RecordObservation> UnarchivedIndex::list_erased_records() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<RecordObservation> triggers;
+  for (const auto& [record, reason] : unarchived_records_) {
+    if (reason == RecordLossReason::kDiskError)
+      triggers.push_back({.trigger_cycle = record.first, .unit = get_key(record).unit});
+  }
   return triggers;
 }
 
@@ -153,7 +166,7 @@ void UnarchivedIndex::write_changes() {
   }
   // An erased record leaves this file only after it has entered the other.
   if (const std::vector<SettledRecord>& records = list_retained_records(); records != stored_records_) {
-    write_settled_records(settled_path_, records);
+    write_settled_records(settled_path_, ++settled_revision_, records);
     stored_records_ = records;
   }
 }

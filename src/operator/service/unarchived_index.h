@@ -25,6 +25,8 @@ class UnarchivedIndex {
   bool add_observation(NodeId reporter, const RecordObservation& observation);
   /// Adds, as lost with disk_error, the records that only the lost disk of `node` had. Returns their triggers.
   [[nodiscard]] std::vector<RecordObservation> add_erased_records(NodeId node);
+  /// Returns the trigger of each record that is lost with disk_error.
+  [[nodiscard]] std::vector<RecordObservation> list_erased_records();
   /// Returns the newest 1,024 triggers that have a record which one archive holds and the other lacks.
   [[nodiscard]] std::set<std::pair<UnitId, Cycle>> list_unreplicated_triggers();
   /// Replaces the files that are out of date. Throws std::system_error.
@@ -49,6 +51,8 @@ class UnarchivedIndex {
 
   std::filesystem::path path_;
   std::filesystem::path settled_path_;
+  /// Counts the writes from the run's first cycle, so that it exceeds those of all earlier runs.
+  Cycle settled_revision_;
   Layout layout_;
   /// Includes the sensors that only an earlier plant file had.
   Layout widest_layout_;
@@ -58,6 +62,8 @@ class UnarchivedIndex {
   /// The records that have had an outcome, each with the mask of the archives that hold it. A node that reaches no
   /// archive reports those too.
   std::map<Record, unsigned> settled_records_;
+  /// The settled records that were in no index at the start, because their archives' hosts did not answer.
+  std::set<Record> unlisted_records_;
   /// The result of list_retained_records(); reset by each change of settled_records_.
   std::optional<std::vector<SettledRecord>> retained_records_;
   /// The content of settled_path_.
