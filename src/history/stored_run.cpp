@@ -143,6 +143,8 @@ void StoredRun::recover_run() try {
   RecoveredHistory history = recover_history(directory_);
   damage_ = history.damage;
   has_unchecked_rows_ = history.format_version < kRowChecksumFormatVersion;
+  // One release introduced both.
+  manifest_->has_scaled_field_voltage = !has_unchecked_rows_;
   std::map<std::uint32_t, std::filesystem::path> paths = list_event_logs(directory_);
   paths[0] = get_event_file_path(directory_, 0);
   EventFileTexts texts;

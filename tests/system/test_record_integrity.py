@@ -163,6 +163,15 @@ def test_run_with_a_high_field_ceiling_passes_its_check_in_either_release():
     assert "3 complete" in run_peerex("run", "run/replay.toml", "--runtime", "inprocess", "--output", "replay").stdout
 
 
+def test_killed_run_with_a_high_field_ceiling_exports_intact_records_in_either_release():
+    # Release e01da04 was killed in this directory, with a `kp` of 20.
+    shutil.unpack_archive(Path(__file__).with_name("killed_run_with_unscaled_field_voltage.tar.xz"))
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "regulator.kp=9", "--speed", 10) as plant:
+        plant.wait_for_time(plant.inject_fault("trigger_record", "u01") + 1000)
+    for directory, record_count in (("killed", 3), ("plant", 6)):
+        assert run_peerex("export", directory, "records").stdout.count(".cfg") == record_count
+
+
 def test_records_are_unchanged_by_other_sensor_and_unit_counts():
     records, files = store_records()
     for override in ["plant.sensors_per_unit=8", "plant.sensors_per_unit=4", "plant.unit_count=1"]:
