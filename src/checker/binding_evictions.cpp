@@ -24,7 +24,7 @@ IntervalSet find_quorum_outages(const UnitEvidence& evidence, NodeId gateway) {
 
 BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
   const std::vector<RequestAttempt>& attempts = evidence.station.attempts[evidence.unit];
-  if (attempts.size() < kRememberedRequestCount) return;
+  if (attempts.size() < kRememberedRequestCount && !evidence.station.plant.has_used_disks) return;
   std::map<NodeId, IntervalSet> quorum_outages;
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimeInterval> intervals_by_key_and_version;
   for (const RequestAttempt& attempt : attempts) {
@@ -52,9 +52,10 @@ BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
   std::ranges::sort(versions_);
 }
 
-bool BindingEvictions::can_evict_in_interval(TimeInterval interval) const {
+bool BindingEvictions::can_evict_in_interval(TimeInterval interval, bool precedes_evidence) const {
+  // The count includes the id's own two bindings.
   return count_below(start_times_ns_, interval.end_ns) - count_below(end_times_ns_, interval.start_ns) >
-         std::int64_t{kRememberedRequestCount};
+         (precedes_evidence ? 2 : std::int64_t{kRememberedRequestCount});
 }
 
 bool BindingEvictions::can_evict_version(std::uint64_t version, TimeNs time_ns) const {

@@ -9,8 +9,9 @@ class BindingEvictions {
  public:
   explicit BindingEvictions(const UnitEvidence& evidence);
 
-  /// Returns whether enough ids can have been bound in `interval` to evict one that was bound at its start.
-  [[nodiscard]] bool can_evict_in_interval(TimeInterval interval) const;
+  /// Returns whether enough ids can have been bound in `interval` to evict one that was bound at its start. A
+  /// binding that `precedes_evidence` can have been the oldest of a full table by then.
+  [[nodiscard]] bool can_evict_in_interval(TimeInterval interval, bool precedes_evidence) const;
   /// Returns whether, by `time_ns`, a table can have been full of versions of at least `version`.
   [[nodiscard]] bool can_evict_version(std::uint64_t version, TimeNs time_ns) const;
   [[nodiscard]] std::uint64_t get_highest_version() const { return versions_.empty() ? 0 : versions_.back(); }

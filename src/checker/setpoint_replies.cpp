@@ -66,6 +66,8 @@ struct IdAttempts {
   std::map<std::pair<ControlMode, std::uint64_t>, RequestGroup> groups;
   /// When the first attempt with another mode or value than attempts.front() was sent.
   TimeNs second_group_ns = kNever;
+  /// The first attempt whose reply shows a binding.
+  const RequestAttempt* first_bound = nullptr;
 
   static std::pair<ControlMode, std::uint64_t> get_group_key(const RequestAttempt& attempt) {
     // NaN equals no other value, and adding 0 turns -0 into 0.
@@ -78,6 +80,9 @@ struct IdAttempts {
   void add_attempt(const RequestAttempt& attempt) {
     attempts.push_back(&attempt);
     end_times_ns.push_back(std::max(attempt.replied_ns, end_times_ns.empty() ? 0 : end_times_ns.back()));
+    if (first_bound == nullptr &&
+        (attempt.reply.version != 0 || attempt.reply.reason == ReplyReason::kRequestIdConflict))
+      first_bound = &attempt;
     RequestGroup& group = groups[get_group_key(attempt)];
     if (group.first == nullptr) group.first = &attempt;
     if (group.first != attempts.front()) second_group_ns = std::min(second_group_ns, attempt.sent_ns);
@@ -199,8 +204,19 @@ class ReplyChecker {
     return attempts_by_id_[id_indices_.at(&attempt)];
   }
 
+  /// Returns whether the id was bound by an attempt of an earlier run, or by one that an earlier check did not carry.
+  [[nodiscard]] bool precedes_evidence(const IdAttempts& id) const {
+    if (id.first_bound == nullptr) return false;
+    const std::uint64_t version = id.first_bound->reply.version;
+    if (version == 0) return id.second_group_ns >= id.first_bound->replied_ns;
+    const TimeNs sent_ns = id.attempts.front()->sent_ns;
+    const Cycle sent_cycle = evidence_.station.plant.timing.first_cycle + sent_ns / evidence_.cycle_ns;
+    return static_cast<Cycle>(version / kVersionsPerCycle) < sent_cycle - kReplyCycleCount ||
+           (sent_ns >= evidence_.station.window.start_ns && version <= get_initial_version());
+  }
+
   [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const IdAttempts& id) const {
-    return evictions_.can_evict_in_interval({id.attempts.front()->sent_ns, attempt.replied_ns});
+    return evictions_.can_evict_in_interval({id.attempts.front()->sent_ns, attempt.replied_ns}, precedes_evidence(id));
   }
 
   [[nodiscard]] bool may_count_as_new(const RequestAttempt& attempt, const IdAttempts& id) const {

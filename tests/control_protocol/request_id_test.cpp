@@ -31,6 +31,18 @@ TEST(RequestIds, RetryOfAnEvictedGeneratedIdDoesNotReplaceANewerSetpoint) {
   EXPECT_NE(run.get_verdict(Promise::kSetpoint), Verdict::kFail);
 }
 
+TEST(RequestIds, RetriesWhoseBindingsAreEvictedAfterTheirPromisesAreAcknowledged) {
+  EventList events{make_request(2, 1.001, "a"), make_request(12, 1.002, "b")};
+  for (int index = 0; index < int{BindingTable::kCapacity} - 2; ++index)
+    events.push_back(make_request(30 + index * 0.5, 1.0, std::to_string(index), 1 + index % 2));
+  // The other gateway's bindings arrive between the promises and the proposals of the retries.
+  events.insert(events.end(), {make_request(8400, 1.0, "c", 2), make_request(8400, 1.0, "d", 2),
+                               make_request(8401, 1.001, "a"), make_request(8401, 1.002, "b")});
+  const UnitRun run(8600, events, "timing.background_poll_us = 350");
+  EXPECT_EQ(std::ranges::count(run.get_results(), "acknowledged"), std::ssize(events));
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.0));
+}
+
 TEST(RequestIds, DeclaredRetryGetsANewVersionOnlyWhileTheUnitHasTheOneThatItsIdNames) {
   for (const std::string& id : {make_request_id(0, "a"), std::string("shift-42")}) {
     for (const bool has_newer_setpoint : {false, true}) {

@@ -1,10 +1,18 @@
-/* Preloaded, it makes fsync and fdatasync block while the file that HUNG_SYNC_MARKER names exists. */
+/* Preloaded, it makes fsync and fdatasync block while the file that HUNG_SYNC_MARKER names exists. With
+   HUNG_SYNC_PATH, only those of that file block. */
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static int is_selected_file(int descriptor) {
+  const char* path = getenv("HUNG_SYNC_PATH");
+  struct stat selected, synced;
+  return !path || (stat(path, &selected) == 0 && fstat(descriptor, &synced) == 0 && selected.st_ino == synced.st_ino);
+}
+
 static int call_when_unblocked(long number, int descriptor) {
-  while (access(getenv("HUNG_SYNC_MARKER"), F_OK) == 0) usleep(100000);
+  while (is_selected_file(descriptor) && access(getenv("HUNG_SYNC_MARKER"), F_OK) == 0) usleep(100000);
   return (int)syscall(number, descriptor);
 }
 

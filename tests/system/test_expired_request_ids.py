@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from background import is_process_alive, read_process_table
-from program import run_peerex, wait_until
+from program import run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 SETPOINT_PATH = "units/u01/setpoint"
@@ -170,28 +170,46 @@ def test_periodic_undeclared_retry_survives_an_earlier_setpoint_that_its_gateway
         assert send_attempt()["result"] == "acknowledged"
 
 
-@pytest.mark.parametrize("target, offset_us, is_during_isolation", [
-    ("gateway1", 60_000_000, False), ("u01.*", -60_000_000, True), ("gateway1", -60_000_000, True)])
-def test_gateway_recognises_an_undeclared_retry_despite_a_clock_error(target, offset_us, is_during_isolation):
+@pytest.mark.parametrize("target, error, is_during_isolation", [
+    ("gateway1", "offset_us=60000000", False), ("u01.*", "offset_us=-60000000", True),
+    ("gateway1", "offset_us=-60000000", True), ("gateway1", "drift_ppm=-100000", False)])
+def test_gateway_recognises_an_undeclared_retry_despite_a_clock_error(target, error, is_during_isolation):
     request = {"value_pu": 1.002, "request_id": "shift-42"}
     with start_plant("--set", "plant.unit_count=1", "--jobs", 1) as plant:
         def wait_for_staleness(is_stale):
             wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"] == is_stale, TIMEOUT_S)
 
         if not is_during_isolation:
-            plant.inject_fault("clock_error", target, f"offset_us={offset_us}", "duration_ms=600000")
+            plant.inject_fault("clock_error", target, error, "duration_ms=600000")
         wait_for_staleness(False)
         plant.inject_fault("isolate", "gateway1")
         wait_for_staleness(True)
         assert plant.send_request(SETPOINT_PATH, request)[1]["result"] == "unknown"
         if is_during_isolation:
-            plant.inject_fault("clock_error", target, f"offset_us={offset_us}", "duration_ms=600000")
+            plant.inject_fault("clock_error", target, error, "duration_ms=600000")
         wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.004}, gateway_index=1)[0] == 200, TIMEOUT_S)
         plant.run_command("clear")
-        end_ms = plant.fetch_json("status", 1)["plant_ms"] + 1100
+        end_ms = plant.fetch_json("status", 1)["plant_ms"] + 2500
         wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
         wait_for_staleness(False)
         assert plant.send_request(SETPOINT_PATH, request)[1].get("reason") == "request_id_expired"
+
+
+def test_periodic_undeclared_retry_does_not_replace_a_newer_setpoint_when_its_gateway_returns():
+    with start_plant(*SMALL_PLANT) as plant:
+        def send_attempt():
+            return plant.send_request(SETPOINT_PATH, {"value_pu": 1.002, "request_id": "shift-42"})[1]
+
+        plant.inject_fault("isolate", "gateway1")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        end_ms = send_attempt()["plant_ms"] + 1100
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.004}, gateway_index=1)[0] == 200
+        plant.wait_for_time(end_ms)
+        plant.inject_fault("isolate", "gateway1", "duration_ms=500")
+        plant.run_command("clear")
+        while (reason := send_attempt().get("reason")) in ("no_quorum", "timeout"):
+            pass
+        assert reason == "request_id_expired"
 
 
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
@@ -321,3 +339,22 @@ def test_command_names_the_current_version_of_a_unit_that_is_stale_at_the_first_
         plant.run_command("setpoint", "u01", 1.002)
         plant.run_command("down")
         assert plant.export_table("setpoints")[-1]["request_id"].startswith(f"px-{version}-")
+
+
+def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
+    def write_events(name, duration_ms, retry_times_ms):
+        events = [f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = 1.0, request_id = "shift-42"}}'
+                  for at_ms in retry_times_ms]
+        return write_scenario(f"""duration_ms = {duration_ms}
+            plant.unit_count = 1
+            timing.background_poll_us = 350
+            event = [{", ".join(events + other_events[name])}]""", f"{name}.toml")
+
+    other_events = {name: [f'{{at_ms = {50 + index / 2}, type = "setpoint", target = "u01", value_pu = 1.0, '
+                           f'request_id = "{name}{index}"}}' for index in range(id_count)]
+                    for name, id_count in [("first", 16_380), ("second", 10)]}
+    run_peerex("run", write_events("first", 8400, [10]), "--runtime", "inprocess", "--output", "first")
+    run_peerex("run", write_events("second", 1200, [30, 200]), "--output", "second",
+               "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000")
+    rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
+    assert int(rows[0]["version"]) < 1000 < int(rows[-1]["version"])

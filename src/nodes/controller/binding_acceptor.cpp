@@ -17,7 +17,7 @@ void BindingAcceptor::handle_proposal(const Binding& proposal, std::uint64_t gat
   }
   if (ballot != promise.ballot || gateway_incarnation != promise.gateway_incarnation) return;
   if (is_accept) {
-    promise.accepted_ballot = ballot;
+    promise.accepted_binding = proposal;
     store_->merge_binding(proposal);
   }
   store_promise(promise);
@@ -28,14 +28,17 @@ std::optional<BindingVote> BindingAcceptor::get_vote(std::uint64_t request_key,
   if (store_->get_synced_epoch() != store_->get_epoch()) return std::nullopt;
   const Promise promise = find_promise(request_key);
   const Binding binding = store_->get_bindings().find_binding(request_key);
+  // The table can evict the old binding of a retry before its sync. That is the same as an eviction after the sync.
+  const Binding& accepted = promise.accepted_binding;
+  const bool is_evicted = binding.version == 0 && accepted.version != 0 && accepted.ballot == promise.ballot;
   // minimum_ballot_ rises with the other gateway's requests, and would overtake a next round that is just above it.
   const bool is_unknown = std::ranges::count(promises_, request_key, &Promise::request_key) == 0;
   const Ballot ballot = is_unknown && minimum_ballot_ != 0 ? highest_ballot_ : promise.ballot;
   return BindingVote{
-      .binding = binding,
+      .binding = is_evicted ? accepted : binding,
       .promised_ballot = std::max(ballot, make_ballot(store_->get_epoch(), 0)),
       .is_promised = promise.gateway_incarnation == gateway_incarnation,
-      .is_accepted = binding.ballot == promise.accepted_ballot && store_->is_binding_synced(request_key)};
+      .is_accepted = is_evicted || (binding.ballot == accepted.ballot && store_->is_binding_synced(request_key))};
 }
 
 BindingAcceptor::Promise BindingAcceptor::find_promise(std::uint64_t request_key) const {

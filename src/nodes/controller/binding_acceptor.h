@@ -23,7 +23,7 @@ class BindingAcceptor {
     Ballot ballot = 0;
     /// A gateway that restarts can repeat a round.
     std::uint64_t gateway_incarnation = 0;
-    Ballot accepted_ballot = 0;
+    Binding accepted_binding;
   };
 
   /// Returns an entry with minimum_ballot_ if the key has none.

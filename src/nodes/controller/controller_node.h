@@ -34,7 +34,7 @@ class ControllerNode final : public Node {
   /// Fills the peer lists of `input`, and returns the mask of the driving peers.
   std::uint8_t classify_peers(const ReceivedStates& received, ReplicaInput& input);
   [[nodiscard]] std::optional<Witness> read_witness(Cycle cycle) const;
-  void update_status(const ControllerObservation& observation, const Measurement& measurement);
+  void update_status(const ControllerObservation& observation, const Measurement& measurement, TimeNs step_interval_ns);
 
   NodeId node_;
   std::size_t controller_index_;
@@ -42,7 +42,7 @@ class ControllerNode final : public Node {
   bool has_early_state_ = false;
   /// The version in the last status.
   std::uint64_t reported_version_ = 0;
-  std::uint32_t setpoint_age_cycles_ = 0;
+  TimeNs setpoint_age_ns_ = 0;
   RegulationAlarms alarms_;
   SensorInputs sensors_;
   SetpointStore store_;

@@ -1,5 +1,6 @@
 #include "nodes/gateway/gateway_node.h"
 
+#include "config/path_delay.h"
 #include "control/regulator.h"
 
 namespace peerex {
@@ -7,6 +8,16 @@ namespace {
 
 /// Requests found after a longer pause may have been abandoned by their clients, and must not take effect now.
 constexpr std::int64_t kMaxQueuedRequestAgeCycles = 100;
+
+/// Returns the longest time from a poll to a reply of `unit` on idle links.
+std::int64_t get_max_idle_delay_cycles(const PlantConfig& plant, NodeId gateway, UnitId unit) {
+  TimeNs delay_ns = 0;
+  for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+    const NodeId controller = plant.layout.get_node(NodeRole::kController, unit, index);
+    delay_ns = std::max(delay_ns, get_path_delay_ns(plant, gateway, controller));
+  }
+  return get_round_trip_cycles(plant.timing) + 2 * ceil_div(delay_ns, from_us(plant.timing.cycle_us));
+}
 
 }  // namespace
 
@@ -19,6 +30,8 @@ GatewayNode::GatewayNode(const BootContext& context)
       monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
               RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)) {
+  for (UnitId unit = 0; unit < context.plant.layout.unit_count; ++unit)
+    poll_limiters_.emplace_back(get_max_idle_delay_cycles(context.plant, node_, unit));
   if (context.disk.has_unreadable_file()) core_.set_alarm(Alarm::kStoreDamaged, context.node, true);
 }
 
@@ -27,7 +40,7 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
   now_ += now_ == 0 ? 1 : std::max<Cycle>((input.step_interval_ns + cycle_ns_ / 2) / cycle_ns_, 1);
 
   core_.begin_step(input, output);
-  monitor_.step(now_, completions);
+  monitor_.step(now_, input.step_interval_ns, completions);
   read_replies();
   for (const ClientRequest& request : input.client_requests) {
     accept_request(request, input.request_wait_cycles);
@@ -56,6 +69,7 @@ void GatewayNode::read_replies() {
   const Layout& layout = plant_->layout;
   Reader<SetpointReply>(core_.get_participant()).for_each([&](const SetpointReply& reply, const MessageInfo& info) {
     if (reply.gateway_incarnation != incarnation_ || layout.get_role(info.source) != NodeRole::kController) return;
+    poll_limiters_[layout.get_unit(info.source)].add_reply(reply.poll_number, now_);
     monitor_.add_reply(info.source, info.cycle, reply);
     queues_[layout.get_unit(info.source)].add_reply(layout.get_role_index(info.source), info.cycle, reply,
                                                     decode_items<SetpointReply>(info.tail));
@@ -67,9 +81,11 @@ void GatewayNode::send_polls() {
     const NodeId confirming_node = monitor_.get_version_tracker().select_poll_destination(unit);
     const bool is_poll_due = confirming_node != kNoNode;
     if (queues_[unit].is_empty() && !is_poll_due) continue;
-    const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_);
+    const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_,
+                                                                poll_limiters_[unit].get_queueing_cycles());
     get_version_store().raise_version(unit, queues_[unit].get_last_version());
     if (queues_[unit].is_empty() && !is_poll_due) continue;
+    if (!queues_[unit].is_empty() && !poll_limiters_[unit].admit_poll(now_)) continue;
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(
             header, encode_items(items),

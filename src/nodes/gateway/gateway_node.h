@@ -2,6 +2,7 @@
 
 #include "nodes/common/node_core.h"
 #include "nodes/gateway/plant_monitor.h"
+#include "nodes/gateway/poll_rate_limiter.h"
 #include "nodes/gateway/request_queue.h"
 
 namespace peerex {
@@ -15,8 +16,6 @@ class GatewayNode final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
 
   [[nodiscard]] const PlantMonitor& get_monitor() const { return monitor_; }
-  /// Cycles since boot, by the free-running counter.
-  [[nodiscard]] std::int64_t get_elapsed_cycles() const { return now_; }
   /// See RequestQueue::get_committed_setpoint().
   [[nodiscard]] const Setpoint& get_committed_setpoint(UnitId unit) const {
     return queues_[unit].get_committed_setpoint();
@@ -33,11 +32,13 @@ class GatewayNode final : public Node {
   NodeId node_;
   std::uint64_t incarnation_;
   TimeNs cycle_ns_;
+  /// Cycles since boot, by the free-running counter.
   std::int64_t now_ = 0;
   NodeCore core_;
   PlantMonitor monitor_;
   /// Indexed by UnitId.
   std::vector<RequestQueue> queues_;
+  std::vector<PollRateLimiter> poll_limiters_;
   /// Not yet reported. Bounded, because a step reports more results than it can accept requests.
   std::vector<ClientReply> results_;
 };

@@ -25,12 +25,14 @@ PlantMonitor::PlantMonitor(const BootContext& context, NodeCore& core)
       arrival_times_(layout_.get_node_count()),
       publication_times_(layout_.get_node_count()),
       driven_versions_(layout_.unit_count),
+      highest_versions_(layout_.unit_count),
       versions_(context, core.get_participant()),
       alarms_(context, core),
       links_(context),
       is_silent_(layout_.get_node_count()) {}
 
-void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> completions) {
+void PlantMonitor::step(std::int64_t now, TimeNs step_interval_ns, std::span<const StorageCompletion> completions) {
+  if (now_ != 0) uptime_ns_ += step_interval_ns;
   // The frames that follow an interruption may have been queued during it.
   if (now - std::exchange(now_, now) > kMaxUnnoticedCycles || now - last_arrival_time_ > max_silence_cycles_) {
     if (std::exchange(interruption_time_, now) != now - 1) ++view_revision_;
@@ -56,6 +58,10 @@ void PlantMonitor::receive_status(const MessageInfo& info) {
   const auto status = load_value<ControllerStatus>(info.tail.data());
   const std::uint64_t version = status.setpoint.version;
   if (versions_.add_status(info.source, version)) ++view_revision_;
+  DatedVersion& highest = highest_versions_[layout_.get_unit(info.source)];
+  if (version > highest.version) highest = {version};
+  if (version == highest.version)
+    highest.uptime_ns = std::min(highest.uptime_ns, uptime_ns_ - status.setpoint_age_ms * kMillisecond);
   if (status.state != ControllerState::kDriving) return;
   DrivenVersion& driven = driven_versions_[layout_.get_unit(info.source)];
   // A driving controller has every acknowledged version, so one that it lacks for a whole lifespan has been dropped.
@@ -147,7 +153,6 @@ PlantView PlantMonitor::get_plant_view() const {
   }
   PlantView view = build_plant_view(layout_, statuses);
   view.nodes[node_] = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
-  view.elapsed_cycles = now_;
   view.is_interrupted = now_ - interruption_time_ <= kStatusPeriodCycles;
   for (std::size_t node = 0; node < view.nodes.size(); ++node) {
     view.nodes[node].alarms = alarms_.get_alarms(node).active_events;
@@ -156,8 +161,10 @@ PlantView PlantMonitor::get_plant_view() const {
                            (!view.nodes[node].is_silent() && !alarms_.has_caught_up_log(node));
     view.lacks_peer_log |= layout_.get_role(node) == NodeRole::kGateway && !alarms_.has_caught_up_log(node);
   }
-  for (std::size_t unit = 0; unit < view.units.size(); ++unit)
+  for (std::size_t unit = 0; unit < view.units.size(); ++unit) {
     view.units[unit].is_uncertain = is_setpoint_uncertain(view, unit) || is_unit_incomplete(view, unit);
+    view.units[unit].highest_version = highest_versions_[unit];
+  }
   return view;
 }
 

@@ -15,7 +15,9 @@ class PlantMonitor {
   PlantMonitor(const BootContext& context, NodeCore& core);
 
   /// Call it once in each step. `now` counts the cycles since boot, those of pauses included.
-  void step(std::int64_t now, std::span<const StorageCompletion> completions);
+  void step(std::int64_t now, TimeNs step_interval_ns, std::span<const StorageCompletion> completions);
+  /// By the free-running counter, which neither an offset nor a drift of the clock changes.
+  [[nodiscard]] TimeNs get_uptime_ns() const { return uptime_ns_; }
 
   /// `cycle` is that of the reply's frame.
   void add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply);
@@ -71,6 +73,8 @@ class PlantMonitor {
   std::map<NodeId, Cycle> measured_offsets_;
   /// Indexed by UnitId.
   std::vector<DrivenVersion> driven_versions_;
+  std::vector<DatedVersion> highest_versions_;
+  TimeNs uptime_ns_ = 0;
   VersionTracker versions_;
   AlarmCollector alarms_;
   LinkMonitor links_;

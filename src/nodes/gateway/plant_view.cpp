@@ -22,16 +22,6 @@ std::vector<RoleView<Status>> build_role_views(const Layout& layout, NodeRole ro
 
 }  // namespace
 
-std::int64_t PlantView::find_setpoint_time(UnitId unit, std::uint64_t version) const {
-  std::int64_t setpoint_time = kNever;
-  for (const auto& [node, status] : units[unit].controllers) {
-    if (!status || status->setpoint.version != version) continue;
-    const std::int64_t arrival_time = elapsed_cycles - nodes[node].age_cycles.value_or(0) + nodes[node].delay_cycles;
-    setpoint_time = std::min(setpoint_time, arrival_time - status->setpoint_age_cycles);
-  }
-  return setpoint_time;
-}
-
 RoleView<ControllerStatus> summarize_controllers(std::span<const RoleView<ControllerStatus>> controllers,
                                                  const std::function<bool(NodeId)>& is_stale,
                                                  std::span<const NodeView> nodes) {

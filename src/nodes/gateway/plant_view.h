@@ -37,6 +37,12 @@ struct RoleView {
   std::optional<Status> status;
 };
 
+struct DatedVersion {
+  std::uint64_t version = 0;
+  /// The lowest value of PlantMonitor::get_uptime_ns() at which a controller is known to have had it.
+  TimeNs uptime_ns = kNever;
+};
+
 struct UnitView {
   /// The unit's setpoint, measurements and limiters; see summarize_controllers().
   RoleView<ControllerStatus> summary;
@@ -46,6 +52,8 @@ struct UnitView {
   /// Even if the node of `summary` is not stale, its setpoint may not be the acknowledged one, or the gateway still
   /// lacks statuses or sensor alarms of the unit after an interruption.
   bool is_uncertain = false;
+  /// The highest version of any status.
+  DatedVersion highest_version;
 };
 
 struct PlantView {
@@ -57,11 +65,6 @@ struct PlantView {
   bool is_interrupted = true;
   /// Since then it has not copied the other gateway's alarm log, which can hold the only copy of an entry.
   bool lacks_peer_log = false;
-  /// GatewayNode::get_elapsed_cycles() of the step that built this view.
-  std::int64_t elapsed_cycles = 0;
-
-  /// Returns the lowest value of `elapsed_cycles` at which `unit` certainly had `version`, or kNever.
-  [[nodiscard]] std::int64_t find_setpoint_time(UnitId unit, std::uint64_t version) const;
 };
 
 struct ReceivedStatus {

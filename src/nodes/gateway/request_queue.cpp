@@ -95,7 +95,9 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
 }
 
 RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, Cycle clock_cycle,
-                                                  std::vector<ClientReply>& results) {
+                                                  std::vector<ClientReply>& results, std::int64_t queueing_cycles) {
+  // A phase takes up to two round trips.
+  for (Attempt& attempt : attempts_) attempt.extension_cycles = std::max(attempt.extension_cycles, 2 * queueing_cycles);
   finish_attempts(now, results);
   start_attempts(now, clock_cycle);
   Poll poll{{.poll_number = now}, {}};
@@ -153,7 +155,7 @@ void RequestQueue::start_attempts(std::int64_t now, Cycle clock_cycle) {
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
   const ClientRequest& request = attempt.request;
   attempt.was_paused |= now - std::exchange(attempt.step_time, now) >= kMinPauseCycles;
-  if (now > attempt.deadline) {
+  if (now > attempt.deadline + attempt.extension_cycles) {
     return attempt.phase == Phase::kWriting
                ? make_reply(request, attempt.setpoint.version, SetpointResult::kUnknown, ReplyReason::kTimeout)
                : make_unwritten_reply(request, ReplyReason::kNoQuorum);

@@ -35,8 +35,10 @@ class RequestQueue {
   [[nodiscard]] std::uint64_t get_last_version() const { return last_version_; }
 
   /// Appends the finished requests to `results`, and returns the poll with number `now`. `clock_cycle` is the
-  /// gateway's clock, from which a round is guessed that no controller has promised.
-  [[nodiscard]] Poll advance_requests(std::int64_t now, Cycle clock_cycle, std::vector<ClientReply>& results);
+  /// gateway's clock, from which a round is guessed that no controller has promised. `queueing_cycles` is the present
+  /// delay of a round trip by queues, which extends the timeouts.
+  [[nodiscard]] Poll advance_requests(std::int64_t now, Cycle clock_cycle, std::vector<ClientReply>& results,
+                                      std::int64_t queueing_cycles = 0);
 
   /// The setpoint that the latest AttemptKind::kRead has found committed; of concurrent reads, the newest.
   [[nodiscard]] const Setpoint& get_committed_setpoint() const { return committed_setpoint_; }
@@ -48,6 +50,8 @@ class RequestQueue {
     ClientRequest request;
     /// The last value of `now` at which the present phase can succeed.
     std::int64_t deadline = 0;
+    /// Added to `deadline` on a congested path.
+    std::int64_t extension_cycles = 0;
     std::int64_t arrival_time = 0;
     /// The latest value of `now` at which it was advanced, or arrival_time.
     std::int64_t step_time = 0;

@@ -17,8 +17,8 @@ struct ControllerStatus {
   std::uint8_t limiter_mask = 0;
   std::uint8_t peer_mask = 0;
   std::uint8_t sensor_mask = 0;
-  /// The cycles that the controller has driven with `setpoint`: a lower bound of its age, whatever the clocks show.
-  std::uint32_t setpoint_age_cycles = 0;
+  /// How long the controller has driven with `setpoint`, by its free-running counter: a lower bound of its age.
+  std::uint32_t setpoint_age_ms = 0;
 };
 
 struct BridgeStatus {

@@ -85,7 +85,7 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind] = submission;
   const TimeNs start_ns = step_time_ns_;
-  const std::int64_t start_cycles = elapsed_cycles_;
+  const TimeNs start_uptime_ns = uptime_ns_;
   const std::uint64_t known_version = get_known_version(model_, unit);
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
@@ -97,17 +97,26 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
                         .unit = unit,
                         .mode = mode,
                         .kind = get_attempt_kind(submission)};
-  if (request.kind == AttemptKind::kRetriable &&
-      unknown_requests_.is_superseded(request, known_version, start_cycles, model_))
-    request.kind = AttemptKind::kRetry;
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
+  bool is_version_unknown = false;
+  if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_late_retry(request, start_uptime_ns)) {
+    if (needs_controllers && model_.summarize_unit(unit).is_stale) {
+      const std::optional<Setpoint> setpoint = co_await read_setpoint(unit, arrival_time);
+      is_version_unknown = !setpoint || setpoint->version > get_known_version(model_, unit);
+    }
+    if (unknown_requests_.is_superseded(request, get_known_version(model_, unit),
+                                        model_.get_view().units[unit].highest_version))
+      request.kind = AttemptKind::kRetry;
+  }
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (is_superseded) {
     outcome.reply = make_unwritten_reply(request, ReplyReason::kTimeout);
+  } else if (is_version_unknown) {
+    outcome.reply = make_unwritten_reply(request, ReplyReason::kNoQuorum);
   } else if (needs_controllers) {
     const auto pending = co_await execute_request(request, outcome.request_id, arrival_time, decision_time);
     outcome.reply = *pending->reply;
@@ -117,7 +126,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
   if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry) {
-    unknown_requests_.add_result(request, known_version, start_cycles, elapsed_cycles_);
+    unknown_requests_.add_result(request, known_version, start_uptime_ns, uptime_ns_);
   }
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;

@@ -66,9 +66,9 @@ class FrontEnd {
  public:
   FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options);
 
-  void set_step_time(TimeNs time_ns, std::int64_t elapsed_cycles) {
+  void set_step_time(TimeNs time_ns, TimeNs uptime_ns) {
     step_time_ns_ = time_ns;
-    elapsed_cycles_ = elapsed_cycles;
+    uptime_ns_ = uptime_ns;
   }
   /// Discards the report and returns false if the queue is full; the requests that it concerns then end as unknown.
   bool post_report(StepReport report);
@@ -127,8 +127,8 @@ class FrontEnd {
   /// A copy, whose gateway_addresses follow a host that returns with another address.
   FrontEndOptions options_;
   std::atomic<TimeNs> step_time_ns_ = 0;
-  /// See GatewayNode::get_elapsed_cycles().
-  std::atomic<std::int64_t> elapsed_cycles_ = 0;
+  /// See PlantMonitor::get_uptime_ns().
+  std::atomic<TimeNs> uptime_ns_ = 0;
   boost::lockfree::spsc_queue<std::shared_ptr<StepReport>, boost::lockfree::capacity<4096>> reports_;
   PlantModel model_;
   SetpointStatistics statistics_;

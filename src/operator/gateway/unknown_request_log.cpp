@@ -9,23 +9,28 @@ constexpr TimeNs kMaxFailoverDelayNs = kSecond;
 
 }  // namespace
 
-void UnknownRequestLog::add_result(const ClientRequest& request, std::uint64_t unit_version, std::int64_t start_time,
-                                   std::int64_t result_time) {
+void UnknownRequestLog::add_result(const ClientRequest& request, std::uint64_t unit_version, TimeNs start_time_ns,
+                                   TimeNs result_time_ns) {
   const auto [entry, is_new] =
-      entries_.try_emplace({request.unit, request.request_key}, Entry{unit_version, start_time, result_time});
+      entries_.try_emplace({request.unit, request.request_key}, Entry{unit_version, start_time_ns, result_time_ns});
   if (is_new) keys_.push_back(entry->first);
   if (keys_.size() <= kCapacity) return;
   entries_.erase(keys_.front());
   keys_.pop_front();
 }
 
-bool UnknownRequestLog::is_superseded(const ClientRequest& request, std::uint64_t unit_version, std::int64_t now,
-                                      const PlantModel& model) const {
+bool UnknownRequestLog::is_late_retry(const ClientRequest& request, TimeNs time_ns) const {
   const auto entry = entries_.find({request.unit, request.request_key});
+  return entry != entries_.end() && time_ns - entry->second.first_result_time_ns > kMaxFailoverDelayNs;
+}
+
+bool UnknownRequestLog::is_superseded(const ClientRequest& request, std::uint64_t unit_version,
+                                      const DatedVersion& reported) const {
+  const auto entry = entries_.find({request.unit, request.request_key});
+  if (entry == entries_.end()) return true;
   // A gateway that did not hear the unit can have missed a setpoint from before the first attempt.
-  return entry != entries_.end() && unit_version > entry->second.first_unit_version &&
-         (now - entry->second.first_result_time) * from_us(model.get_plant().timing.cycle_us) > kMaxFailoverDelayNs &&
-         model.get_view().find_setpoint_time(request.unit, unit_version) >= entry->second.first_start_time;
+  return unit_version > entry->second.first_unit_version &&
+         (reported.version != unit_version || reported.uptime_ns >= entry->second.first_start_time_ns);
 }
 
 }  // namespace peerex

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "core/setpoint.h"
-#include "operator/view/plant_model.h"
+#include "nodes/gateway/plant_view.h"
 
 namespace peerex {
 
@@ -12,16 +12,18 @@ namespace peerex {
 /// binding of such an id, and would then take its undeclared retry for a new request.
 ///
 /// `unit_version` is the version that the gateway shows for the request's unit. Times are values of
-/// GatewayNode::get_elapsed_cycles(), which no clock error changes.
+/// PlantMonitor::get_uptime_ns().
 class UnknownRequestLog {
  public:
   /// Records that an attempt has ended as unknown. Evicts the oldest id if the log is full.
-  void add_result(const ClientRequest& request, std::uint64_t unit_version, std::int64_t start_time,
-                  std::int64_t result_time);
-  /// Returns whether `request` is too late for a failover, and the unit has got a newer setpoint since the first
-  /// recorded attempt.
-  [[nodiscard]] bool is_superseded(const ClientRequest& request, std::uint64_t unit_version, std::int64_t now,
-                                   const PlantModel& model) const;
+  void add_result(const ClientRequest& request, std::uint64_t unit_version, TimeNs start_time_ns,
+                  TimeNs result_time_ns);
+  /// Returns whether `request` has a recorded attempt, and is too late for its failover.
+  [[nodiscard]] bool is_late_retry(const ClientRequest& request, TimeNs time_ns) const;
+  /// Returns whether the unit can have got `unit_version` after the first recorded attempt. `reported` is
+  /// UnitView::highest_version.
+  [[nodiscard]] bool is_superseded(const ClientRequest& request, std::uint64_t unit_version,
+                                   const DatedVersion& reported) const;
 
  private:
   /// A unit and ClientRequest::request_key.
@@ -29,8 +31,8 @@ class UnknownRequestLog {
 
   struct Entry {
     std::uint64_t first_unit_version = 0;
-    std::int64_t first_start_time = 0;
-    std::int64_t first_result_time = 0;
+    TimeNs first_start_time_ns = 0;
+    TimeNs first_result_time_ns = 0;
   };
 
   std::map<Key, Entry> entries_;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace peerex {
+
+/// Congestion control for a gateway's polls of one unit: their period grows with the time that the replies spend in
+/// queues. Otherwise the polls of many units fill a thin link, until the replies arrive after the requests' timeouts.
+///
+/// `now` counts the gateway's cycles, and is the number of the poll that is sent in that cycle.
+class PollRateLimiter {
+ public:
+  /// A reply that takes more than `max_idle_delay_cycles` has waited in a queue.
+  explicit PollRateLimiter(std::int64_t max_idle_delay_cycles) : max_idle_delay_cycles_(max_idle_delay_cycles) {}
+
+  void add_reply(std::int64_t poll_number, std::int64_t now) {
+    // Only the first reply to a poll counts, so that one slow controller delays nothing.
+    if (poll_number <= answered_poll_number_) return;
+    answered_poll_number_ = poll_number;
+    period_cycles_ = std::clamp<std::int64_t>(now - poll_number - max_idle_delay_cycles_ + 1, 1, kMaxPeriodCycles);
+  }
+
+  /// Returns how long the latest reply has waited in queues, up to a limit.
+  [[nodiscard]] std::int64_t get_queueing_cycles() const { return period_cycles_ - 1; }
+
+  /// Returns whether a poll may be sent, and if so, counts it as sent.
+  [[nodiscard]] bool admit_poll(std::int64_t now) {
+    if (now - last_poll_number_ < period_cycles_) return false;
+    if (now - last_poll_number_ > kMaxPeriodCycles) period_cycles_ = 1;
+    last_poll_number_ = now;
+    return true;
+  }
+
+ private:
+  /// Leaves a write several polls within its lifespan. After a longer gap, the measured delay is out of date.
+  static constexpr std::int64_t kMaxPeriodCycles = 12;
+
+  std::int64_t max_idle_delay_cycles_;
+  std::int64_t period_cycles_ = 1;
+  std::int64_t last_poll_number_ = 0;
+  std::int64_t answered_poll_number_ = 0;
+};
+
+}  // namespace peerex

@@ -1,0 +1,18 @@
+"""Requests for many units at once, through a gateway whose link cannot carry all replies of every cycle."""
+
+import pytest
+from program import run_peerex, write_scenario
+
+
+@pytest.mark.parametrize("request_count", [1, 4, pytest.param(8, marks=[
+    pytest.mark.known_bug,
+    pytest.mark.xfail(strict=True, reason="journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md")])])
+def test_simultaneous_requests_for_all_units_are_acknowledged(request_count):
+    events = [f'{{at_ms = 300, type = "setpoint", target = "u*", value_pu = 1.002, request_id = "raise{index}", '
+              'gateway = "gateway1"}' for index in range(request_count)]
+    scenario = write_scenario(f"""duration_ms = 1300
+        plant.unit_count = 4
+        link."gateway?/?".rate_mbit_s = 10
+        event = [{", ".join(events)}]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert run_peerex("export", "run", "setpoints").stdout.count(",acknowledged,") == 4 * request_count
