@@ -45,6 +45,14 @@ std::vector<RunDefect> find_defects(const CheckResult& result, const CampaignSch
                        static_cast<UnitId>(index), unit.twin_plugin_failure_ns});
     break;
   }
+  for (const auto& [node, message] : result.get_promise(Promise::kVoltage).open_questions) {
+    // Unlike other open questions, these remain however long the run is.
+    const bool is_permanent = message.starts_with(kUnstableText) || message.starts_with(kNoEquilibriumText) ||
+                              message.starts_with(kProbePluginFailedText);
+    if (!is_permanent || !schedule.is_plant_healthy || !schedule.is_within_premise) continue;
+    defects.push_back({"unstable", fmt::format("{}: {}", node, message)});
+    break;
+  }
   std::ranges::stable_sort(defects, {}, &RunDefect::time_ns);
   const auto unit = std::ranges::find_if(result.units, [&](const UnitAssessment& assessment) {
     return assessment.recovery == Recovery::kNotRecovered &&

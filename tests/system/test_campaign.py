@@ -93,3 +93,12 @@ def test_failures_keep_the_plant_of_the_user(is_positional):
     paths = list(Path("out/failures").rglob("*.toml"))
     assert len(paths) >= 4
     assert all(read_plant(path) == read_plant(plant_path, *overrides) for path in paths)
+
+
+def test_unstable_plant_fails():
+    Path("plant.toml").write_text("""plant.unit_count = 1
+        regulator = {pss_enabled = false, kpr = 20}
+        grid.lines = [{r_pu = 0.02, x_pu = 0.8}, {r_pu = 0.02, x_pu = 0.8}]""")
+    result = run_peerex("campaign", "plant.toml", "--runs", 8, "--max-failures", 1, "--output", "results",
+                        expected_status=1)
+    assert "the final operating point is not stable" in result.stdout
