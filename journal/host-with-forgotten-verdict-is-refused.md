@@ -7,4 +7,4 @@
   the others' state and proposes its verdict again. A proposal with fewer runs than the decision is dropped, since both bases can have one version.
 - **Cost.** A host that missed a restore of the others, but knows no other run than they do, now rejoins. The case `boots` of
   `test_host_that_missed_the_rollback_of_a_majority_erases_no_breach` expected its refusal; it still requires the breach.
-- **Test.** `test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach[higher_version]`.
+- **Test.** `test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach[higher_version-False]`.

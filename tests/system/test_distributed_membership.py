@@ -160,6 +160,23 @@ def test_host_that_receives_no_datagrams_says_so_and_gives_up_its_run():
         wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
 
 
+def test_nodes_of_a_host_that_receives_no_datagrams_count_as_crashed():
+    with prepare_hosts(SHARES) as hosts:
+        def wait_for_plant(duration_ms):
+            end_ms = wait_until(lambda: fetch_status("127.0.0.2", hosts.http_port))["plant_ms"] + duration_ms
+            return wait_until(lambda: (status := fetch_status("127.0.0.2", hosts.http_port))
+                              and status["plant_ms"] > end_ms and not status["stale"] and status, TIMEOUT_S)
+
+        hosts.start_hosts(*SHARES)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        hosts.proxy.udp_blocked_host = "b"
+        wait_until(lambda: "host b failed" in Path("a.log").read_text(), TIMEOUT_S)
+        assert wait_for_plant(1000)["units"][0]["driving_controller_count"] == 3
+        hosts.proxy.udp_blocked_host = ""
+        wait_until(lambda: (status := fetch_status("127.0.0.2", hosts.http_port + 1)) and not status["stale"]
+                   and status["units"][0]["driving_controller_count"] == 4, TIMEOUT_S)
+
+
 def test_replay_has_the_digest_of_a_run_whose_gateway_and_archive_were_cut_off():
     shares = {**SHARES, "b": "racks = [2]", "d": 'racks = [4]\nnodes = ["archive1", "gateway2"]'}
     with prepare_hosts(shares) as hosts:

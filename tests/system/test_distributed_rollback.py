@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
-from program import run_peerex, wait_until
+from program import PROGRAM, run_peerex, wait_until
 from test_distributed_host_faults import TIMEOUT_S, list_states, stop_plant, wait_for_run
 from test_distributed_membership import THREE_HOSTS
 from test_distributed_records import advance_plant, inject_fault
@@ -181,8 +181,10 @@ def test_snapshot_loses_no_breach_that_only_an_absent_host_knows(loses_disk):
         assert_down_reports_breach()
 
 
-@pytest.mark.parametrize("lost_branch", ["lower_version", "higher_version", "other_run"])
-def test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach(lost_branch):
+@pytest.mark.parametrize(("lost_branch", "returns_after_down"), [
+    ("lower_version", False), ("higher_version", False), ("other_run", False), ("lower_version", True),
+    ("other_run", True)])
+def test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach(lost_branch, returns_after_down):
     trigger_count = 12 if lost_branch == "higher_version" else 1
     with prepare_hosts(THREE_HOSTS, uses_proxy=False) as hosts:
         hosts.start_hosts(*THREE_HOSTS)
@@ -220,12 +222,23 @@ def test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach
             hosts.kill_host("b")
             restart_hosts(hosts, "b")
             wait_for_log("b", "has its simulator")
+        if returns_after_down:
+            stop_plant(hosts)
+            restart_hosts(hosts, "a", "c")
+            for name in "ac":
+                wait_for_log(name, "waiting for host b")
         hosts.kill_host("b")
         restore_directory("b")
         restart_hosts(hosts, "b")
         if lost_branch == "other_run":
             assert hosts.processes["b"].wait(TIMEOUT_S) == 2
             hosts.kill_host("b", loses_disk=True)
+            if returns_after_down:
+                # The hosts restart before a run can hold the verdict.
+                subprocess.run([PROGRAM, "down", "--directory", "a"], timeout=TIMEOUT_S)
+                for name in "ac":
+                    hosts.processes[name].wait(TIMEOUT_S)
+                restart_hosts(hosts, "a", "c")
             restart_hosts(hosts, "b")
         wait_until(lambda: list_states(load) == ["lost"] * 6 * trigger_count, TIMEOUT_S)
         document = json.loads(Path("b/runs.json").read_text())

@@ -124,7 +124,6 @@ bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_
   {
     const std::lock_guard lock(mutex_);
     finish_wait(worker.session, worker.send_time, has_outputs);
-    if (has_outputs && time_ns_ > stall_time_ns_ + kStallRecoveryNs) is_stalled_ = false;
   }
   if (has_outputs) {
     deliver_outputs(worker, ByteStreamReader(*reply), sink);
@@ -222,6 +221,9 @@ bool RemoteHost::join_run() {
 
 std::map<NodeId, DiskState> RemoteHost::try_rejoin(TimeNs time_ns) {
   time_ns_ = time_ns;
+  // Its steps can still succeed, as when only datagrams are blocked.
+  if (session_ != kNoHostSession && !is_served()) finish_wait(session_, Clock::now(), false);
+  if (session_ != kNoHostSession && time_ns > rejoin_time_ns_ + kStallRecoveryNs) is_stalled_ = false;
   // In a continued run, the hosts report what they serve.
   if (session_ == kNoHostSession && backoff_.allows_rejoin(Clock::now()) && (run_ != nullptr || probe_host()) &&
       join_run()) {
@@ -229,6 +231,7 @@ std::map<NodeId, DiskState> RemoteHost::try_rejoin(TimeNs time_ns) {
       if (remote.unconfirmed_crash) send_command(*remote.unconfirmed_crash);
     }
     ++rejoin_count_;
+    rejoin_time_ns_ = time_ns;
     print_diagnostic("peerex: host {} rejoined at plant time {:.0f} ms{}\n", channel_.get_peer_name(), to_ms(time_ns),
                      lost_disks_.empty() ? "" : fmt::format(" with an {} disk", get_name(lost_disks_.begin()->second)));
   }
@@ -322,7 +325,6 @@ void RemoteHost::finish_wait(HostSessionId session, Clock::time_point start_time
   if (has_stalled(start_time) && !FailureDetector(network_).has_failed(channel_.get_peer(), session)) {
     backoff_.record_stall(Clock::now());
     is_stalled_ = true;
-    stall_time_ns_ = time_ns_;
     print_diagnostic("peerex: a connection to host {} has stalled although its heartbeats arrive; check the link\n",
                      channel_.get_peer_name());
   }

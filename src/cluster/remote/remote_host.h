@@ -135,7 +135,7 @@ class RemoteHost {
   /// A command has been sent since the last reply. Steps take other connections, so they could overtake it.
   bool has_unconfirmed_command_ = false;
   TimeNs time_ns_ = 0;
-  TimeNs stall_time_ns_ = 0;
+  TimeNs rejoin_time_ns_ = 0;
   double max_wait_ms_ = 0;
   int failure_count_ = 0;
   int rejoin_count_ = 0;

@@ -6,13 +6,14 @@
 
 namespace peerex {
 
-// A state of release 0.2.0 lacks trigger_change_count, restored_triggers and merged_state_hashes.
+// A state of release 0.2.0 lacks trigger_change_count, and the fields after is_stop_requested.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunEntry, number, owner, owner_boot_id, stop_count, first_cycle,
                                                 cycle_limit, checked_cycle_count, verdict, has_finished,
                                                 has_unchecked_end, earlier_verdict, trigger_change_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostEntry, boot_id, stop_count, has_initial_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, identifier, hosts, runs, triggers, stop_count,
-                                                is_stop_requested, restored_triggers, merged_state_hashes)
+                                                is_stop_requested, restored_triggers, restored_verdict,
+                                                merged_state_hashes)
 
 namespace {
 
@@ -27,9 +28,7 @@ Verdict RunEntry::get_total_verdict() const {
 }
 
 Verdict combine_verdicts(Verdict first, Verdict second) {
-  const auto get_precedence = [](Verdict verdict) {
-    return std::pair(verdict == Verdict::kOutside || verdict == Verdict::kFail, verdict);
-  };
+  const auto get_precedence = [](Verdict verdict) { return std::pair(is_breach(verdict), verdict); };
   return std::ranges::max(first, second, {}, get_precedence);
 }
 
@@ -46,17 +45,22 @@ bool have_states_diverged(std::string_view earlier, std::string_view later) {
   });
 }
 
+void add_restored_verdict(ClusterState& state, Verdict verdict) {
+  const auto first_run = std::ranges::find(state.runs, state.stop_count, &RunEntry::stop_count);
+  Verdict& total_verdict = first_run == state.runs.end() ? state.restored_verdict : first_run->earlier_verdict;
+  total_verdict = combine_verdicts(total_verdict, verdict);
+}
+
 bool has_merged_state(const ClusterState& state, const ClusterState& discarded_state) {
   return std::ranges::count(state.merged_state_hashes, compute_state_hash(discarded_state)) > 0;
 }
 
 void merge_discarded_state(ClusterState& state, const ClusterState& discarded_state) {
-  const auto first_run = std::ranges::find(state.runs, state.stop_count, &RunEntry::stop_count);
-  if (first_run == state.runs.end() || has_merged_state(state, discarded_state)) return;
+  if (has_merged_state(state, discarded_state)) return;
   for (const RunEntry& run : discarded_state.runs) {
     if (run.stop_count == discarded_state.stop_count &&
         std::ranges::none_of(state.runs, [&](const RunEntry& other) { return run.is_same_run(other); }))
-      first_run->earlier_verdict = combine_verdicts(first_run->earlier_verdict, run.get_total_verdict());
+      add_restored_verdict(state, run.get_total_verdict());
   }
   std::ranges::copy(discarded_state.triggers, std::back_inserter(state.restored_triggers));
   std::ranges::copy(discarded_state.restored_triggers, std::back_inserter(state.restored_triggers));

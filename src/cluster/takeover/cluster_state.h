@@ -65,6 +65,8 @@ struct ClusterState {
   bool is_stop_requested = false;
   /// The triggers of states that a rollback has discarded, until a simulator has added them to its own.
   std::vector<std::pair<UnitId, Cycle>> restored_triggers;
+  /// Their verdict, while no run has the present stop_count.
+  Verdict restored_verdict = Verdict::kNotExercised;
   /// The hashes of the newest such states, so that none is merged twice.
   std::vector<std::uint64_t> merged_state_hashes;
 
@@ -73,16 +75,21 @@ struct ClusterState {
   [[nodiscard]] std::uint64_t get_run_number() const { return runs.empty() ? 0 : runs.back().number; }
 };
 
+[[nodiscard]] inline bool is_breach(Verdict verdict) {
+  return verdict == Verdict::kOutside || verdict == Verdict::kFail;
+}
 /// Returns the verdict of two intervals. Missing evidence in one does not hide a breach in the other.
 [[nodiscard]] Verdict combine_verdicts(Verdict first, Verdict second);
 
 /// Returns whether no sequence of proposals leads from the encoded state `earlier` to `later`, judged by their runs.
 [[nodiscard]] bool have_states_diverged(std::string_view earlier, std::string_view later);
 
+/// Makes the next `down` after a run report `verdict`.
+void add_restored_verdict(ClusterState& state, Verdict verdict);
 /// Returns whether merge_discarded_state() has nothing more to add to `state`.
 [[nodiscard]] bool has_merged_state(const ClusterState& state, const ClusterState& discarded_state);
 /// Adds the triggers of a state that a rollback has discarded, and the verdict of its runs that `state` lacks and no
-/// `down` has reported. Does nothing between a `down` and the next run, since no run could hold that verdict.
+/// `down` has reported.
 void merge_discarded_state(ClusterState& state, const ClusterState& discarded_state);
 
 [[nodiscard]] std::string encode_cluster_state(const ClusterState& state);

@@ -265,6 +265,9 @@ void Takeover::restore_forgotten_checks(ClusterState& state) const {
     if (state.hosts[entry.owner].boot_id == entry.owner_boot_id && live_hosts_.test(entry.owner)) continue;
     for (RunEntry& run : state.runs) {
       if (!has_later_check(entry, run)) continue;
+      // The `down` that reported this run did not know of its breach.
+      if (run.stop_count != state.stop_count && is_breach(entry.verdict) && entry.verdict != run.verdict)
+        add_restored_verdict(state, entry.verdict);
       const Verdict earlier_verdict = combine_verdicts(run.earlier_verdict, entry.earlier_verdict);
       run = entry;
       run.earlier_verdict = earlier_verdict;
@@ -280,7 +283,8 @@ void Takeover::append_run(ClusterState& state, Cycle clock_cycle) const {
                         .owner_boot_id = options_.boot_id,
                         .stop_count = state.stop_count,
                         .first_cycle = first_cycle,
-                        .cycle_limit = first_cycle + kCycleLease});
+                        .cycle_limit = first_cycle + kCycleLease,
+                        .earlier_verdict = std::exchange(state.restored_verdict, Verdict::kNotExercised)});
   if (state.runs.size() <= ClusterState::kMaxRunCount) return;
   if (state.runs[0].stop_count == state.runs[1].stop_count)
     state.runs[1].earlier_verdict = state.runs[0].get_total_verdict();

@@ -337,6 +337,16 @@ TEST(Takeover, RestoresATriggerOnceAndOnlyAfterARollback) {
   EXPECT_TRUE(peer.has_merged_earlier_states());
 }
 
+TEST(Takeover, MergesADiscardedStateBetweenAStopAndTheNextRun) {
+  ClusterState state{.runs = {{.number = 1, .owner_boot_id = 5}}, .stop_count = 1};
+  const ClusterState discarded_state{.runs = {{.number = 1, .owner_boot_id = 7, .verdict = Verdict::kFail}},
+                                     .triggers = {{1, 77}}};
+  merge_discarded_state(state, discarded_state);
+  state = decode_cluster_state(encode_cluster_state(state));
+  EXPECT_EQ(state.restored_triggers, discarded_state.triggers);
+  EXPECT_EQ(state.restored_verdict, Verdict::kFail);
+}
+
 TEST(Takeover, RemembersABreachBeyondTheListedRuns) {
   SimulatedHosts hosts(4, 1);
   hosts.run_for(5 * kSecond);
