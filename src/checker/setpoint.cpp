@@ -123,10 +123,23 @@ class TargetChecker {
     } else if (const TimeNs expiry_ns = find_expiry_time(span).value_or(kNever);
                span.start_ns > expiry_ns && is_surfacing(node, span)) {
       log_.add_breach(
-          make_breach(kSurfacedLate, node, interval),
+          is_restored(span) ? Breach{kSetpointErased, node, interval, true}
+                            : make_breach(kSurfacedLate, node, interval),
           "applied the unacknowledged setpoint_version {}, which two driving peers lacked, {:.0f} ms after it expired",
           setpoint.version, to_ms(span.start_ns - expiry_ns));
     }
+  }
+
+  /// Returns whether three controllers had driven with the span's version, and several lost disks then erased it. Its
+  /// survivor cannot know whether it was acknowledged, and must bring it back.
+  [[nodiscard]] bool is_restored(const DrivingSpan& span) const {
+    const std::uint64_t version = span.setpoint.version;
+    return std::ranges::count_if(evidence_.controllers, [&](const ControllerTrace& trace) {
+             const auto first = std::ranges::find(trace.driving_spans, version,
+                                                  [](const DrivingSpan& other) { return other.setpoint.version; });
+             return first != trace.driving_spans.end() && first->end_ns < span.start_ns &&
+                    evidence_.is_erased(version, {first->start_ns, span.start_ns});
+           }) >= 3;
   }
 
   /// Returns whether an attempt with the span's value had asked for its mode when it began.

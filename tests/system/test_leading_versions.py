@@ -126,3 +126,12 @@ def test_gateway_raises_disk_error_only_if_its_version_write_stalls(delay_us):
         {{at_ms = 200, type = "setpoint", target = "u01", value_pu = 1.001}}""", expected_status=0)
     alarms = [(row["subject"], row["alarm"]) for row in export_rows("alarms")]
     assert alarms == ([("gateway1", "disk_error")] if delay_us > 100_000 else [])
+
+
+def test_return_of_a_committed_but_unacknowledged_setpoint_after_lost_disks_is_outside():
+    assert run_events(make_double_disk_loss(680) + """
+        {at_ms = 136, type = "setpoint", target = "u01", value_pu = 1.003, request_id = "a"},
+        {at_ms = 150, type = "disk_fault", target = "u01.c[13]", duration_ms = 67, mode = "sync_error"},
+        {at_ms = 680, type = "crash", target = "u01.c3", duration_ms = 20, disk = "old"},
+        {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400}""") == ("outside", [1.003] * 4)
+    assert export_rows("setpoints")[0]["result"] == "unknown"
