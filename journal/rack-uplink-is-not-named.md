@@ -5,6 +5,18 @@
   `path_down` clears 100 cycles after its subject is declared dead, so that path counted both as down and as left out, which exceeded 100%.
 - **Fix.** A path to a dead subject does not count as down. A node stays evidence if two of its nearest observers hear it on the same single LAN.
 - **Failed attempt.** Counting the path alarms of any two observers named 116 healthy links in those runs instead of 16, because of the alarms that were waiting to clear.
-- **Result.** In 300 of the runs, 498 failed links are named instead of 473, and 6 healthy ones instead of 11. Those 6 need link failures on both LANs
-  and two paused controllers, which leave one path as evidence; `test_liveliness.py` has an expected failure for it.
+- **Result.** In 300 of the runs, 498 failed links are named instead of 473, and 6 healthy ones instead of 11.
 - **Test.** `AlarmLogTest.UplinkIsNamedAlthoughATrunkHasFailedBeforeIt`, which fails without either half of the fix.
+
+## Healthy links that were named while nodes were stopped
+
+- **Cause.** Without the stopped nodes' paths, all remaining paths of a healthy link could cross a failed one. And a failed uplink lost its alarm
+  with its paths of the shortest lease, so the links behind it were named.
+- **Fix.** A further link needs a down path, of any lease, that crosses no named link. A link is judged by the shortest lease among its reachable paths.
+- **Failed attempt.** Rejecting a link only if such a path is up named eight bridges' links, which had none. That rule remains for the root switch's
+  links, because the last link of a failed switch has none either.
+- **Result,** with [the fix for retained alarms](healthy-link-named-after-trunk-repair.md). In 1,000 random runs with up to three link failures and two
+  groups of stopped nodes, 5 healthy links are named instead of 66, and 1,546 failed ones instead of 1,544. Six are named later, by up to 161 cycles.
+- **Still open.** The four runs with those 5 have three link failures and a stopped controller. A failed link explains no path until it is named.
+- **Tests.** `test_healthy_link_is_not_named_on_the_evidence_of_one_path`, `AlarmLogTest.LinkWhose*` and `UplinkStaysNamedWithoutItsPathsOfTheShortestLease`.
+  `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` is expected to fail.

@@ -56,8 +56,6 @@ def test_distant_archive_declares_a_dead_sensor(delay_ms):
     assert "archive1,u01.s1,node_dead,1" in run_peerex("export", "run", "alarms").stdout
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/rack-uplink-is-not-named.md")
 def test_healthy_link_is_not_named_on_the_evidence_of_one_path():
     scenario = write_scenario("""duration_ms = 1100
         plant.unit_count = 3
@@ -78,8 +76,6 @@ def test_replies_from_another_trunk_do_not_make_congested_nodes_dead():
     assert " 0 falsely declared dead" in run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run").stdout
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/healthy-link-named-after-trunk-repair.md")
 def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
     scenario = write_scenario("""duration_ms = 1100
         plant.unit_count = 3
@@ -87,3 +83,16 @@ def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
                  { at_ms = 226, type = "pause", target = "u01.s2", duration_ms = 223 }]""")
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
     assert "u01.s2/b,link_down" not in run_peerex("export", "run", "alarms").stdout
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/rack-uplink-is-not-named.md")
+def test_healthy_link_is_not_named_while_two_further_failures_are_unnamed():
+    scenario = write_scenario("""duration_ms = 700
+        plant.unit_count = 3
+        event = [{ at_ms = 230, type = "pause", target = "u01.c1", duration_ms = 449 },
+                 { at_ms = 279, type = "link_down", target = "b.rack3/up" },
+                 { at_ms = 409, type = "link_down", target = "b.rack1/up", direction = "in" },
+                 { at_ms = 436, type = "link_down", target = "b.hall/up" }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "b.rack2/up,link_down" not in run_peerex("export", "run", "alarms").stdout

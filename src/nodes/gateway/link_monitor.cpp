@@ -55,8 +55,19 @@ void LinkMonitor::visit_ports(LanId lan, const Path& path, Visitor visit) {
   std::vector<Link>& links = links_[lan];
   for (std::array<DeviceId, 2> ends{path.subject, path.observer}; ends[0] != ends[1];) {
     const std::size_t direction = links[ends[0]].depth >= links[ends[1]].depth ? 0 : 1;
-    visit(links[ends[direction]].ports[direction]);
+    visit(links[ends[direction]], links[ends[direction]].ports[direction]);
     ends[direction] = links[ends[direction]].parent;
+  }
+}
+
+template <typename Visitor>
+void LinkMonitor::visit_alarmed_paths(LanId lan, const AlarmCollector& collector, Visitor visit) const {
+  for (std::size_t observer = 0; observer < observer_paths_.size(); ++observer) {
+    for (const AlarmChange& change : list_path_evidence(collector.get_alarms(observer), observer_paths_.size())) {
+      const bool is_dead = change.alarm == Alarm::kNodeDead;
+      if (!is_dead && change.lan != lan) continue;
+      if (const Path* const path = find_path(observer, change.subject)) visit(*path, is_dead);
+    }
   }
 }
 
@@ -80,6 +91,7 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
     const std::vector<Device>& devices = plant_.topology[lan].devices;
     links_[lan].resize(devices.size());
     failed_links_[lan].resize(devices.size());
+    retained_alarms_[lan].resize(plant_.layout.get_node_count());
     for (std::size_t device = 0; device < devices.size(); ++device) {
       links_[lan][device].parent = devices[device].parent;
       for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent) {
@@ -87,22 +99,23 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
         links_[lan][parent].has_switch_behind |= static_cast<int>(device) >= plant_.layout.get_node_count();
       }
     }
-    for (const Path& path : paths_) {
-      visit_ports(lan, path,
-                  [&](PortCount& port) { port.lease_cycles = std::min(port.lease_cycles, path.lease_cycles); });
-    }
   }
 }
 
 void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core) {
+  const StepIndex step = core.get_participant().get_step();
+  const bool is_recount_due = std::erase_if(recount_steps_, [&](StepIndex due_step) { return due_step <= step; }) != 0;
   if (std::exchange(counted_revision_, collector.get_revision()) != collector.get_revision() ||
-      counted_silence_ != is_silent) {
+      counted_silence_ != is_silent || is_recount_due) {
     counted_silence_ = is_silent;
     const std::vector<bool> is_supported = find_supported_nodes(collector, is_silent);
     const std::vector<bool> is_unreachable =
         find_unreachable_nodes(collector, is_silent, find_live_nodes(collector, is_silent, is_supported));
     for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
-      count_paths(lan, collector, is_unreachable);
+      update_retained_alarms(lan, collector, is_unreachable, step);
+      count_paths(lan, collector, is_unreachable, step);
+      mark_failed_ports(lan);
+      discard_new_failures(lan, collector, is_unreachable);
       failed_links_[lan] = find_failed_links(lan, is_silent, is_supported);
     }
   }
@@ -149,9 +162,28 @@ const LinkMonitor::Path* LinkMonitor::find_path(NodeId observer, NodeId subject)
   return path == observer_paths_[observer].end() || path->subject != subject ? nullptr : &*path;
 }
 
-void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable) {
+void LinkMonitor::update_retained_alarms(LanId lan, const AlarmCollector& collector,
+                                         const std::vector<bool>& is_unreachable, StepIndex step) {
+  const auto is_path_alarm = [&](const AlarmEvent& event) {
+    return event.change.alarm == Alarm::kPathDown && event.change.lan == lan;
+  };
+  for (std::size_t observer = 0; observer < is_unreachable.size(); ++observer) {
+    RetainedAlarms& retained = retained_alarms_[lan][observer];
+    const bool was_unreachable = std::exchange(retained.was_unreachable, is_unreachable[observer]);
+    if (is_unreachable[observer]) {
+      retained.is_active = (retained.is_active || !was_unreachable) &&
+                           std::ranges::any_of(collector.get_alarms(observer).active_events, is_path_alarm);
+    } else if (std::exchange(retained.is_active, false)) {
+      retained.outdated_end_step = step + get_alarm_delays(Alarm::kPathDown).clear_cycles;
+      recount_steps_.push_back(retained.outdated_end_step);
+    }
+  }
+}
+
+void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable,
+                              StepIndex step) {
   for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) port.down_count = port.dead_count = 0;
+    for (PortCount& port : link.ports) port.down_count = port.dead_count = port.outdated_count = 0;
     link.has_reachable_node = false;
   }
   for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
@@ -161,25 +193,77 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   }
   const auto count_path = [&](const Path& path, int PortCount::*count) {
     if (is_unreachable[path.observer] || is_unreachable[path.subject]) return;
-    visit_ports(lan, path, [&](PortCount& port) { port.*count += port.lease_cycles == path.lease_cycles ? 1 : 0; });
+    visit_ports(lan, path, [&](const Link&, PortCount& port) {
+      if (port.lease_cycles == path.lease_cycles) ++(port.*count);
+    });
   };
   bool has_down_path = false;
-  for (NodeId observer = 0; observer < static_cast<NodeId>(is_unreachable.size()); ++observer) {
-    for (const AlarmChange& change : list_path_evidence(collector.get_alarms(observer), is_unreachable.size())) {
-      const bool is_dead = change.alarm == Alarm::kNodeDead;
-      if (!is_dead && change.lan != lan) continue;
-      const Path* const path = find_path(observer, change.subject);
-      if (path == nullptr) continue;
-      count_path(*path, is_dead ? &PortCount::dead_count : &PortCount::down_count);
-      has_down_path |= !is_dead;
+  visit_alarmed_paths(lan, collector, [&](const Path&, bool is_dead) { has_down_path |= !is_dead; });
+  if (!has_down_path) return;
+  if (counted_unreachable_[lan] != is_unreachable) {
+    counted_unreachable_[lan] = is_unreachable;
+    count_reachable_paths(lan, is_unreachable);
+  }
+  visit_alarmed_paths(lan, collector, [&](const Path& path, bool is_dead) {
+    count_path(path, is_dead ? &PortCount::dead_count : &PortCount::down_count);
+    if (!is_dead && step < retained_alarms_[lan][path.observer].outdated_end_step)
+      count_path(path, &PortCount::outdated_count);
+  });
+}
+
+void LinkMonitor::count_reachable_paths(LanId lan, const std::vector<bool>& is_unreachable) {
+  for (Link& link : links_[lan]) link.ports = {};
+  for (const Path& path : paths_) {
+    if (is_unreachable[path.observer] || is_unreachable[path.subject]) continue;
+    visit_ports(lan, path, [&](const Link&, PortCount& port) {
+      if (path.lease_cycles < port.lease_cycles) port = {.lease_cycles = path.lease_cycles};
+      if (path.lease_cycles == port.lease_cycles) ++port.path_count;
+    });
+  }
+}
+
+void LinkMonitor::mark_failed_ports(LanId lan) {
+  for (std::size_t device = 0; device < links_[lan].size(); ++device) {
+    // Nearly all paths of an archive cross the trunk, so a node's own link gets no tolerance.
+    const int min_down_pct = static_cast<int>(device) < plant_.layout.get_node_count() ? 100 : 90;
+    for (PortCount& port : links_[lan][device].ports) {
+      port.has_failed =
+          port.down_count > 0 && 100 * port.down_count >= min_down_pct * (port.path_count - port.dead_count);
     }
   }
-  if (!has_down_path || counted_unreachable_[lan] == is_unreachable) return;
-  counted_unreachable_[lan] = is_unreachable;
+}
+
+void LinkMonitor::count_independent_paths(LanId lan, const AlarmCollector& collector,
+                                          const std::vector<bool>& is_unreachable) {
   for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) port.path_count = 0;
+    for (PortCount& port : link.ports) port.independent_count = port.independent_down_count = 0;
   }
-  for (const Path& path : paths_) count_path(path, &PortCount::path_count);
+  const auto count_path = [&](const Path& path, int PortCount::*count, int increment) {
+    if (is_unreachable[path.observer] || is_unreachable[path.subject]) return;
+    bool is_explained = false;
+    visit_ports(lan, path,
+                [&](const Link& link, const PortCount& port) { is_explained |= link.is_named && port.has_failed; });
+    if (!is_explained) visit_ports(lan, path, [&](const Link&, PortCount& port) { port.*count += increment; });
+  };
+  for (const Path& path : paths_) count_path(path, &PortCount::independent_count, 1);
+  visit_alarmed_paths(lan, collector, [&](const Path& path, bool is_dead) {
+    count_path(path, is_dead ? &PortCount::independent_count : &PortCount::independent_down_count, is_dead ? -1 : 1);
+  });
+}
+
+void LinkMonitor::discard_new_failures(LanId lan, const AlarmCollector& collector,
+                                       const std::vector<bool>& is_unreachable) {
+  const bool has_named_link = std::ranges::any_of(links_[lan], &Link::is_named);
+  if (has_named_link) count_independent_paths(lan, collector, is_unreachable);
+  for (Link& link : links_[lan]) {
+    if (link.failure_step != kNoStep) continue;
+    for (PortCount& port : link.ports) {
+      // The last link of a failed root switch has no independent path.
+      const bool is_explained =
+          has_named_link && port.independent_down_count == 0 && (port.independent_count > 0 || link.depth > 1);
+      if (is_explained || port.outdated_count == port.down_count) port.has_failed = false;
+    }
+  }
 }
 
 std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bool>& is_silent,
@@ -196,12 +280,7 @@ std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bo
   std::vector<bool> has_failed(devices.size());
   for (std::size_t device = 0; device < devices.size(); ++device) {
     const Link& link = links_[lan][device];
-    // Nearly all paths of an archive cross the trunk, so a node's own link gets no tolerance.
-    const int min_down_pct = device < is_silent.size() ? 100 : 90;
-    const auto has_port_failed = [&](const PortCount& port) {
-      return port.down_count > 0 && 100 * port.down_count >= min_down_pct * (port.path_count - port.dead_count);
-    };
-    has_failed[device] = std::ranges::any_of(link.ports, has_port_failed) ||
+    has_failed[device] = std::ranges::any_of(link.ports, &PortCount::has_failed) ||
                          (link.has_switch_behind && !is_heard[device] && hears_other_node);
   }
   return has_failed;
@@ -224,8 +303,8 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
       is_masked |= step < links[parent].masking_end_step;
     // A link that was named before the one in front of it failed stays named.
     link.failure_step = is_failing && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
-    core.set_condition(
-        {.subject = device, .alarm = Alarm::kLinkDown, .active = step - delay_cycles >= link.failure_step, .lan = lan});
+    link.is_named = step - delay_cycles >= link.failure_step;
+    core.set_condition({.subject = device, .alarm = Alarm::kLinkDown, .active = link.is_named, .lan = lan});
   }
 }
 

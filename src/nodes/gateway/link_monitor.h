@@ -13,6 +13,7 @@ namespace peerex {
 /// switch's link, nine tenths. Those of unreachable nodes do not count. A node that is silent on both LANs has no path
 /// alarms, so a link to a switch with further switches behind it has also failed if all their nodes are silent.
 /// A link behind a failed one is not named. A named link stays so while no node behind it is reachable.
+/// A new failure needs evidence that is neither outdated nor explained by a named link; see discard_new_failures().
 class LinkMonitor {
  public:
   explicit LinkMonitor(const BootContext& context);
@@ -30,13 +31,19 @@ class LinkMonitor {
 
     auto operator<=>(const Path&) const = default;
   };
-  /// One direction of a link: the paths with its shortest lease.
+  /// One direction of a link: those of its paths between reachable nodes that have the shortest lease.
   struct PortCount {
     std::uint16_t lease_cycles = kInfiniteCycles;
     int path_count = 0;
     int down_count = 0;
     /// Their observers have declared the subject dead, which says nothing about one LAN.
     int dead_count = 0;
+    /// Those of `down_count` whose alarms can be outdated; see RetainedAlarms.
+    int outdated_count = 0;
+    bool has_failed = false;
+    /// The paths of any lease that cross no failed port of a named link, and those of them that are down.
+    int independent_count = 0;
+    int independent_down_count = 0;
   };
   struct Link {
     /// Towards the root, and from it.
@@ -51,6 +58,14 @@ class LinkMonitor {
     bool has_reachable_node = true;
     /// Before this step, the absence of path alarms does not show that the link works.
     StepIndex evidence_step = 0;
+    bool is_named = false;
+  };
+  /// An observer's path alarms on one LAN from before it became unreachable. A paused observer cannot clear them.
+  struct RetainedAlarms {
+    bool was_unreachable = true;
+    bool is_active = false;
+    /// Before this step, they can be those of a failure that has ended.
+    StepIndex outdated_end_step = 0;
   };
 
   template <typename Visitor>
@@ -63,7 +78,19 @@ class LinkMonitor {
                                                   const std::vector<bool>& is_supported) const;
   /// Returns nullptr unless `observer` supervises `subject`.
   [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
-  void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
+  void update_retained_alarms(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable,
+                              StepIndex step);
+  /// Calls visit(path, is_dead) for each path that is down on `lan`, or whose observer has declared its subject dead.
+  template <typename Visitor>
+  void visit_alarmed_paths(LanId lan, const AlarmCollector& collector, Visitor visit) const;
+  void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable, StepIndex step);
+  /// Resets each PortCount, and sets its `lease_cycles` and `path_count`.
+  void count_reachable_paths(LanId lan, const std::vector<bool>& is_unreachable);
+  void mark_failed_ports(LanId lan);
+  void count_independent_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
+  /// Unmarks a port of a link that is not yet failing if all its alarms can be outdated, or if none of its
+  /// independent paths is down.
+  void discard_new_failures(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
   [[nodiscard]] std::vector<bool> find_failed_links(LanId lan, const std::vector<bool>& is_silent,
                                                     const std::vector<bool>& is_supported) const;
   void report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core);
@@ -78,6 +105,10 @@ class LinkMonitor {
   std::vector<std::uint16_t> shortest_leases_cycles_;
   /// Indexed by LanId and DeviceId.
   std::array<std::vector<Link>, kLanCount> links_;
+  /// Indexed by LanId and NodeId.
+  std::array<std::vector<RetainedAlarms>, kLanCount> retained_alarms_;
+  /// The future values of RetainedAlarms::outdated_end_step, in ascending order.
+  std::deque<StepIndex> recount_steps_;
   std::uint64_t counted_revision_ = 0;
   std::vector<bool> counted_silence_;
   /// For each LAN, the nodes that its PortCount::path_count leave out.

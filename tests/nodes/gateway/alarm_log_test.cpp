@@ -158,6 +158,34 @@ TEST_P(AlarmLogTest, ControllersLinkIsNamedAlthoughItDeclaresOneSensorDead) {
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down u02.s5/a", "+link_down u02.c2/b"));
 }
 
+TEST_P(AlarmLogTest, UplinkStaysNamedWithoutItsPathsOfTheShortestLease) {
+  const MonitoredRun run = run_events(900, R"({at_ms = 10, type = "link_down", target = "a.u01/up", direction = "out"},
+    {at_ms = 130, type = "pause", target = "u01.s*", duration_ms = 400})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), testing::Each(testing::EndsWith("a.u01/up")));
+  EXPECT_THAT(run.list_active(), Contains("link_down a.u01/up"));
+}
+
+TEST_P(AlarmLogTest, RetainedPathAlarmsNameALinkThatIsStillDown) {
+  const MonitoredRun run = run_events(800, R"({at_ms = 10, type = "link_down", target = "u01.b1/a", direction = "in"},
+    {at_ms = 40, type = "pause", target = "u01.b1", duration_ms = 400})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down u01.b1/a"));
+}
+
+TEST_P(AlarmLogTest, LinkWhoseControlPathsCrossANamedLinkIsNamedByItsOtherPaths) {
+  const MonitoredRun run = run_events(900, R"({at_ms = 10, type = "link_down", target = "a.u01/up"},
+    {at_ms = 200, type = "crash", target = "u01.c[123]"}, {at_ms = 500, type = "link_down", target = "u01.c4/a"})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down a.u01/up", "+link_down u01.c4/a"));
+  EXPECT_FALSE(std::ranges::any_of(run.get_model().get_alarm_rows(), [](const AlarmRow& row) {
+    return row.key.alarm == Alarm::kLinkDown && row.time_ns > from_ms(200) && row.time_ns < from_ms(500);
+  }));
+}
+
+TEST_P(AlarmLogTest, LinkWhoseOnlyPathsCrossANamedLinkIsNotNamed) {
+  const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = "b.rack4/up"},
+    {at_ms = 250, type = "crash", target = "u01.c[123]"})");
+  EXPECT_THAT(run.list_rows(Alarm::kLinkDown), ElementsAre("+link_down b.rack4/up"));
+}
+
 TEST_P(AlarmLogTest, GatewayWithOneLanDoesNotNameTheOtherLansTrunk) {
   const MonitoredRun run = run_events(700, R"({at_ms = 10, type = "link_down", target = ["gateway2/b", "a.hall/up"]})");
   EXPECT_THAT(run.list_rows(Alarm::kLinkDown),
