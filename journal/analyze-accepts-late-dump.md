@@ -20,7 +20,6 @@ A tester then noted that the estimate ignored `disk_sync_us`. It now adds the fo
 
 **Rejected.** Refusing every overloaded port would refuse the walkthrough's plant, which passes. Congestion control was not tried.
 
-**Cost.** `analyze` can refuse a slow link that would work. The reference plant's lowest accepted trunk stays 450 Mbit/s, but it now refuses
-one of 350 with a `dump_rate_mbit_s` of 50.
+**Cost.** `analyze` can refuse a slow link that would work. The reference plant's lowest accepted trunk stays 450 Mbit/s.
 
 **Tests.** The five `test_late_dump_*` tests in `tests/system/test_network_capacity.py` failed without their fixes.

@@ -46,6 +46,13 @@ def test_variants_with_enough_capacity_are_accepted(override):
     assert "a cold start and the dump" in run_peerex("analyze", MISSION, "--set", override).stdout
 
 
+@pytest.mark.parametrize("unit_count, trunk_mbit_s, dump_mbit_s", [
+    (60, 1000, 600), (75, 1000, 100), (50, 1000, 40), (40, 400, 40), (40, 350, 80)])
+def test_dump_whose_bursts_the_credits_spread_is_accepted(unit_count, trunk_mbit_s, dump_mbit_s):
+    assert analyze_plant([f"plant.unit_count = {unit_count}", f"{TRUNK} = {trunk_mbit_s}",
+                          f"recorder.dump_rate_mbit_s = {dump_mbit_s}"])["accepted"]
+
+
 @pytest.mark.parametrize("line, task, port", [
     ('link."gateway2/b".rate_mbit_s = 10', "setpoints", "b.room>gateway2"),
     ('link."gateway2/b".delay_us = 20000', "setpoints", "gateway2"),

@@ -187,8 +187,14 @@ class BackgroundEstimator {
     // of them. A queue drops the excess, and a dropped chunk has used its share of the sensor's rate.
     const double sensor_burst_bits = chunk_bits * std::ceil(sensor_rate_mbit_s / (chunk_bits / cycle_us_));
     const double burst_count = plant_.timing.stagger ? get_unit_count(port) : 1;
-    const double admitted_bits =
-        queue_bits + (burst_count - 1) * std::min(queue_bits, spare_rate_mbit_s * cycle_us_ / plant_.layout.unit_count);
+    const double stagger_drained_bits =
+        (burst_count - 1) * std::min(queue_bits, spare_rate_mbit_s * cycle_us_ / plant_.layout.unit_count);
+    // A sensor starts with its first credit, so kMaxCreditsPerStep spreads the burst of sensors that do not send in
+    // every cycle. The port drains meanwhile.
+    const double chunk_interval_cycles = chunk_bits / sensor_rate_mbit_s / cycle_us_;
+    const double burst_cycles = std::floor(std::min(sensor_count / kMaxCreditsPerStep, chunk_interval_cycles));
+    const double drained_bits = std::max(burst_cycles - 1, 0.0) * std::min(queue_bits, spare_rate_mbit_s * cycle_us_);
+    const double admitted_bits = queue_bits + std::max(stagger_drained_bits, drained_bits);
     const double rate_mbit_s = std::min(spare_rate_mbit_s, sensor_rate_mbit_s * admitted_bits / sensor_burst_bits);
     if (rate_mbit_s == 0) return 0;
 
@@ -199,7 +205,7 @@ class BackgroundEstimator {
       return std::max((round_trip_us / cycle_us_ + kCreditTurnaroundCycles) / kRetransmissionTimeoutSteps - 1, 0.0);
     };
     if (offered_mbit_s <= std::min(rate_mbit_s, kMaxStableUtilisation * spare_rate_mbit_s - get_offer_mbit_s(port)) &&
-        count_repetitions(sensor_count * sensor_burst_bits) == 0) {
+        count_repetitions(std::max(sensor_count * sensor_burst_bits - drained_bits, 0.0)) == 0) {
       return rate_mbit_s;
     }
     // The port is overloaded. The windows limit its backlog only while no chunk is repeated.
