@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
@@ -149,8 +150,14 @@ std::string quote_shell_word(const std::string& word) {
   return "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
 }
 
+/// Unlike std::filesystem::canonical(), this resolves a relative path after the working directory has been deleted.
+std::filesystem::path resolve_path(const std::filesystem::path& path) {
+  const FileDescriptor handle = open_file(path, O_PATH);
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", handle.get()));
+}
+
 void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
-  const std::filesystem::path directory = std::filesystem::canonical(run.get_directory());
+  const std::filesystem::path directory = resolve_path(run.get_directory());
   page.add_heading("Repeat this run");
   page.add_code(fmt::format("peerex run {} --runtime {} --output {}", quote_shell_word(directory / "replay.toml"),
                             quote_shell_word(run.get_info().runtime),
@@ -206,7 +213,7 @@ void add_unverified_context(const std::filesystem::path& run_directory, HtmlPage
   }
   add_origin_line(origin, page);
   page.add_paragraph(fmt::format("Run directory: {}. Nothing on this page has been verified against its checksums.",
-                                 absolute(run_directory).lexically_normal().string()));
+                                 resolve_path(run_directory).string()));
   try {
     const std::string text = read_if_present(get_event_file_path(run_directory, 0));
     if (!text.empty()) add_settings_section(parse_scenario(text), page);

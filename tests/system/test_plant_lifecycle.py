@@ -16,7 +16,7 @@ import pytest
 from background import compute_inprocess_digest, read_replay_events, read_report, start_peerex, wait_for_exit
 from browser import open_console
 from program import PROGRAM, run_peerex, wait_until, write_scenario
-from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
+from running_plant import SHORT_RECORDS, SMALL_PLANT, RunningPlant, start_plant
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -346,3 +346,19 @@ def test_gateways_listen_when_a_cold_start_prints_their_addresses():
                 socket.create_connection(("127.0.0.1", int(next(ports)))).close()
         finally:
             subprocess.run([PROGRAM, "down", "--directory", "plant"])
+
+
+def test_reports_are_stored_after_the_working_directory_of_up_is_deleted(monkeypatch):
+    Path("scratch").mkdir()
+    with monkeypatch.context() as patch:
+        patch.chdir("scratch")
+        output = run_peerex("up", *SMALL_PLANT, "--directory", "../plant").stdout
+    plant = RunningPlant(Path("plant").resolve(), output)
+    try:
+        Path("scratch").rmdir()
+        plant.wait_for_time(300)
+        assert "could not be stored" not in plant.run_command("down").stdout
+    finally:
+        plant.kill_processes()
+    assert f"{plant.directory}/replay.toml" in Path("plant/report.html").read_text()
+    run_peerex("check", "plant")
