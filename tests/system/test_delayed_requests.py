@@ -6,7 +6,9 @@ import signal
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from background import read_process_table
@@ -137,3 +139,16 @@ def test_write_that_waited_in_a_stall_of_the_plant_does_not_replace_its_successo
             os.kill(plant.process_id, signal.SIGCONT)
             assert first.makefile("rb").read(8)[7] == 0x90
         assert plant.fetch_json(SETPOINT_PATH)["value_pu"] >= 1
+
+
+def test_alarms_are_stale_if_the_gateway_stops_between_their_snapshot_and_the_reply(monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", build_library("stop_before_thread.c"))
+    with ThreadPoolExecutor() as executor, start_plant(*SMALL_PLANT) as plant:
+        wait_until(lambda: not plant.fetch_json("alarms")["stale"], TIMEOUT_S)
+        process_id = read_process_table(plant.directory)["gateway1"]
+        Path(f"armed-{process_id}").touch()
+        reply = executor.submit(plant.fetch_json, "alarms")
+        wait_until(lambda: is_stopped(process_id), TIMEOUT_S)
+        os.kill(process_id, signal.SIGCONT)
+        assert reply.result()["stale"] and reply.result()["active_stale"]
+        wait_until(lambda: not plant.fetch_json("alarms")["stale"], TIMEOUT_S)

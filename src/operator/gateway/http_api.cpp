@@ -13,6 +13,7 @@
 #include "operator/view/alarm_documents.h"
 #include "operator/view/plant_json.h"
 #include "operator/view/record_index.h"
+#include "operator/view/resume_clock.h"
 
 namespace peerex {
 namespace {
@@ -306,6 +307,7 @@ Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
 Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
   const std::shared_ptr<void> lock = co_await alarm_log_mutex.acquire_lock();
   const PlantModel& model = call.front_end.get_model();
+  const WallTime snapshot_time = std::chrono::steady_clock::now();
   json alarms = describe_active_alarms(model);
   const auto rows = model.share_alarm_rows();
   HttpResponse response;
@@ -314,6 +316,12 @@ Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
     response = make_json_response(alarms);
   };
   co_await run_in_worker_thread(task);
+  // The snapshot becomes stale as the model's view does, even if the model has a newer view by now.
+  if (get_resume_time() > snapshot_time || std::chrono::steady_clock::now() > snapshot_time + PlantModel::kMaxViewAge) {
+    alarms["stale"] = true;
+    alarms["active_stale"] = true;
+    response = make_json_response(alarms);
+  }
   co_return response;
 }
 
