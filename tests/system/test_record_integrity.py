@@ -206,17 +206,23 @@ def test_more_sensors_add_no_record_to_a_trigger_that_expires_at_the_start():
 
 
 @pytest.mark.parametrize("archive", ["archive1", "archive2"])
-def test_more_sensors_add_no_record_to_a_stored_trigger_while_an_archive_is_down(archive):
+@pytest.mark.parametrize("reason", ["source_unreachable", "source_restarted"])
+def test_more_sensors_add_no_record_to_a_stored_trigger_while_an_archive_is_down(archive, reason):
     with start_plant(*SMALL_PLANT, "--set", "recorder.post_trigger_ms=60000", "--speed", 10) as plant:
         plant.wait_for_time(plant.inject_fault("trigger_record", "u02") + 200)
     # No sensor announces the trigger, so only the archive's outcomes can withdraw the rows of the added sensors.
-    scenario = write_scenario(f"""
-        start = "cold"
-        event = [{{at_ms = 0, type = "crash", target = ["{archive}", "u02.s*"]}}]""")
+    if reason == "source_unreachable":
+        scenario = write_scenario(f"""
+            start = "cold"
+            event = [{{at_ms = 0, type = "crash", target = ["{archive}", "u02.s*"]}}]""")
+    else:
+        scenario = write_scenario(f"event = [{{at_ms = 0, type = 'crash', target = '{archive}'}}]")
+        for path in Path("plant/nodes").glob("u02.s?/spool*.bin"):
+            path.unlink()
     with start_plant(scenario, *SMALL_PLANT, *SHORT_RECORDS, "--set", "plant.sensors_per_unit=8",
                      "--speed", 10) as plant:
         plant.wait_for_time(3000)
-        assert [record["reason"] for record in list_records(plant)] == ["source_unreachable"] * 6
+        assert [record["reason"] for record in list_records(plant)] == [reason] * 6
 
 
 # Each run is its sensors_per_unit, its retention_count and its number of triggers.
