@@ -4,26 +4,27 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "core/diagnostic.h"
 #include "core/file.h"
 
 namespace peerex {
 
-void start_directory_watchdog(const std::filesystem::path& path) {
+std::jthread start_directory_watchdog(const std::filesystem::path& path) {
   // The open descriptor keeps the inode's number from being reused.
-  std::thread([path, handle = open_file(path, O_PATH)] {
+  return std::jthread([path, handle = open_file(path, O_PATH)](const std::stop_token& stop) {
     const auto is_replaced = [&] {
       struct stat own {};
       struct stat named {};
       if (stat(path.c_str(), &named) != 0) return errno == ENOENT;
       return fstat(handle.get(), &own) == 0 && (named.st_dev != own.st_dev || named.st_ino != own.st_ino);
     };
-    while (!is_replaced()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    while (!is_replaced()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      if (stop.stop_requested()) return;
+    }
     print_diagnostic("peerex: {} was deleted, moved or replaced, so the plant ends without a verdict\n", path.string());
     _exit(3);
-  }).detach();
+  });
 }
 
 }  // namespace peerex

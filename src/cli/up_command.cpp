@@ -116,8 +116,9 @@ class UpCommand : public PlantCommand {
     const PlantDirectory& directory = front_end.directory;
     // The plant forks before it is ready, so the thread must not start sooner.
     const auto run_with_watchdog = [&](const ReadyFunction& on_ready) {
+      std::jthread watchdog;
       return run_plant([&](bool are_addresses_known) {
-        start_directory_watchdog(directory.get_state_directory());
+        watchdog = start_directory_watchdog(directory.get_state_directory() / kControlSocketName);
         on_ready(are_addresses_known);
       });
     };

@@ -40,7 +40,7 @@ Experiment::Experiment(const Scenario& source, UnitId unit) {
   plant.topology = generate_topology(kind, plant.layout, plant.network);
   plant.own_unit_keys.clear();
   plant.own_network_keys.clear();
-  plant.glob_sources.clear();
+  plant.globs = {};
 }
 
 void Experiment::set_load(double active_power_pu, double reactive_power_pu) {

@@ -146,6 +146,12 @@ struct PlantConfig {
     std::size_t index = 0;
     std::string glob;
   };
+  struct GlobSettings {
+    /// For a unit's or link's name and one of its own keys, the glob that has set the value, if any.
+    std::map<std::string, std::map<std::string, GlobSource>> sources;
+    /// By "unit" or "link", glob and key: the index and the value's text, also if all present targets override it.
+    std::map<std::array<std::string, 3>, std::pair<std::size_t, std::string>> values;
+  };
 
   /// Written into each setpoint store. `peerex up` draws one for each plant directory; 0 accepts any store.
   std::int64_t identifier = 0;
@@ -169,8 +175,7 @@ struct PlantConfig {
   std::map<std::size_t, std::set<std::string>> own_unit_keys;
   /// Likewise for [link] tables by Device::link_name, and for [[switch]] tables by Device::name.
   std::map<std::string, std::set<std::string>> own_network_keys;
-  /// For a unit's or link's name and one of its own keys, the glob that has set the value, if any.
-  std::map<std::string, std::map<std::string, GlobSource>> glob_sources;
+  GlobSettings globs;
 
   /// The keys of [plant].
   template <typename Visitor>

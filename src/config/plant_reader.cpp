@@ -5,6 +5,7 @@
 
 #include "config/names.h"
 #include "config/plant_file.h"
+#include "config/table_writer.h"
 #include "config/text_input.h"
 #include "config/topology_builder.h"
 #include "core/error.h"
@@ -21,11 +22,17 @@ void set_glob_sources(const std::string& name, std::span<const std::string> keys
                       PlantConfig& plant) {
   for (const std::string& key : keys) {
     if (source) {
-      plant.glob_sources[name][key] = *source;
+      plant.globs.sources[name][key] = *source;
     } else {
-      plant.glob_sources[name].erase(key);
+      plant.globs.sources[name].erase(key);
     }
   }
+}
+
+void set_glob_values(const char* section, std::span<const std::string> keys, const PlantConfig::GlobSource& source,
+                     TableWriter values, PlantConfig& plant) {
+  for (const std::string& key : keys)
+    plant.globs.values[{section, source.glob, key}] = {source.index, values.remove_key(key)};
 }
 
 /// Calls visit(table, targets, source) with the targets that the name of each sub-table of `parent` matches.
@@ -68,14 +75,21 @@ void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit
                    error->message);
 }
 
-/// Sets common_unit, own_unit_keys and the units' glob_sources.
+/// Sets common_unit, own_unit_keys and the units' globs.
 void read_unit_levels(TableReader& root, PlantConfig& plant) {
   visit_unit_sections(plant.common_unit, root);
+  std::optional<std::size_t> last_index;
   apply_named_tables(root.get_table("unit"), NameTable::list_units(plant.layout),
                      [&](TableReader table, Target unit, const OptionalGlob& source) {
                        const std::vector<std::string> keys = table.list_dotted_keys();
                        plant.own_unit_keys[unit.index].insert(keys.begin(), keys.end());
                        set_glob_sources(get_unit_name(unit.index), keys, source, plant);
+                       if (!source || std::exchange(last_index, source->index) == source->index) return;
+                       UnitConfig config = plant.common_unit;
+                       visit_unit_sections(config, table);
+                       TableWriter values;
+                       visit_unit_sections(config, values);
+                       set_glob_values("unit", keys, *source, std::move(values), plant);
                      });
 }
 
@@ -197,12 +211,19 @@ PlantConfig read_plant(TableReader& root) {
   plant.units = read_units(root, plant.layout);
   read_unit_levels(root, plant);
   plant.topology = read_topology(root, plant);
+  std::optional<std::size_t> last_index;
   apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
                      [&](TableReader table, Target link, const OptionalGlob& source) {
                        Device& device = plant.topology[link.lan].devices[link.index];
                        visit_link_fields(device, table);
                        add_own_network_keys(table, device.link_name, plant);
-                       set_glob_sources(device.link_name, TableReader(table).list_dotted_keys(), source, plant);
+                       const std::vector<std::string> keys = TableReader(table).list_dotted_keys();
+                       set_glob_sources(device.link_name, keys, source, plant);
+                       if (source && std::exchange(last_index, source->index) != source->index) {
+                         TableWriter values;
+                         visit_link_fields(device, values);
+                         set_glob_values("link", keys, *source, std::move(values), plant);
+                       }
                        table.reject_unknown_keys();
                      });
   return plant;

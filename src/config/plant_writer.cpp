@@ -53,26 +53,36 @@ class GlobWriter {
  public:
   /// Returns `table`, which is that of the unit or link `name`, without the values that are written under a glob.
   TableWriter extract_values(TableWriter table, const PlantConfig& plant, const std::string& name) {
-    const auto sources = plant.glob_sources.find(name);
-    if (sources == plant.glob_sources.end()) return table;
+    const auto sources = plant.globs.sources.find(name);
+    if (sources == plant.globs.sources.end()) return table;
     TableWriter values = table;
     for (const auto& [key, source] : sources->second) {
       const std::string value = values.remove_key(key);
       if (value.empty()) continue;
-      const std::string line = fmt::format("{}.{} = {}\n", format_toml_string(source.glob), key, value);
+      const std::string line = format_line(source.glob, key, value);
       // The program may have changed one target's value since it read the glob.
       if (lines_.try_emplace({key, source.index}, line).first->second == line) table.remove_key(key);
     }
     return table;
   }
 
-  [[nodiscard]] std::string format_table(std::string_view path) const {
+  [[nodiscard]] std::string format_table(std::string_view path, const PlantConfig& plant) {
+    // A value that every present target overrides still applies to an added unit.
+    for (const auto& [name, entry] : plant.globs.values) {
+      const auto& [section, glob, key] = name;
+      if (section == path && !entry.second.empty())
+        lines_.try_emplace({key, entry.first}, format_line(glob, key, entry.second));
+    }
     std::string text = lines_.empty() ? "" : fmt::format("\n[{}]\n", path);
     for (const auto& [index, line] : lines_) text += line;
     return text;
   }
 
  private:
+  static std::string format_line(std::string_view glob, std::string_view key, std::string_view value) {
+    return fmt::format("{}.{} = {}\n", format_toml_string(glob), key, value);
+  }
+
   /// By key and GlobSource::index, since the order matters only among the values of one key.
   std::map<std::pair<std::string, std::size_t>, std::string> lines_;
 };
@@ -93,7 +103,7 @@ std::string format_units(const PlantConfig& plant, const UnitConfig& reference) 
     text +=
         format_difference(globs.extract_values(write_unit(plant.units[unit]), plant, name), inherited, "unit." + name);
   }
-  return format_difference(common, write_unit(reference)) + globs.format_table("unit") + text;
+  return format_difference(common, write_unit(reference)) + globs.format_table("unit", plant) + text;
 }
 
 /// Removes the keys that the input has set for the link or switch `name`, so that they are written whatever their
@@ -137,7 +147,7 @@ std::string format_topology(const PlantConfig& plant) {
                                      "link." + format_toml_string(device.link_name));
     }
   }
-  return text + globs.format_table("link") + link_text;
+  return text + globs.format_table("link", plant) + link_text;
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ std::vector<json> select_traces(const StoredRun& run, const CheckResult& result)
 /// Returns "KEY = VALUE" for each setting that differs from the reference plant, with the machines' last.
 std::vector<std::string> list_changed_settings(PlantConfig plant) {
   // report.json names each link and unit.
-  plant.glob_sources.clear();
+  plant.globs = {};
   std::vector<std::string> settings;
   std::istringstream lines(format_plant(plant));
   std::string section;

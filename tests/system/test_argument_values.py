@@ -1,6 +1,7 @@
 """The command line applies exactly the values that the user wrote."""
 
 import pytest
+from background import compute_inprocess_digest
 from program import run_peerex, write_scenario
 from running_plant import SMALL_PLANT, start_plant
 
@@ -28,8 +29,9 @@ def test_another_key_of_a_glob_leaves_the_order_of_its_values(general, specific,
     expected_text = run_peerex("show", write_scenario("\n".join([general, other_value, specific]))).stdout
     assert run_peerex("show", write_scenario("\n".join([general, specific])), "--set", other_value).stdout == (
         expected_text)
-    assert run_peerex("show", write_scenario("\n".join([other_value, specific, general]))).stdout == (
-        run_peerex("show", write_scenario("\n".join([other_value, general]))).stdout)
+    digests = [compute_inprocess_digest(write_scenario("\n".join(["plant.unit_count = 2", other_value, *lines])))
+               for lines in ([specific, general], [general])]
+    assert digests[0] == digests[1]
 
 
 def test_import_refuses_an_empty_field():

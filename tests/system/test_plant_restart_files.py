@@ -216,6 +216,24 @@ def test_glob_of_all_present_units_stays_a_glob(glob, assignment):
     assert results[0] == results[1]
 
 
+def test_glob_that_all_present_targets_override_applies_to_an_added_unit():
+    source = write_scenario("""plant.unit_count = 1
+        unit = {"*".generator.setpoint_pu = 1.03, u01.generator.setpoint_pu = 1.02}
+        link = {"?.u0?/up".rate_mbit_s = 500, "?.u01/up".rate_mbit_s = 600}""")
+    stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
+    results = [run_peerex("show", path, "--set", "plant.unit_count=2").stdout for path in (source, stored)]
+    assert results[0] == results[1]
+
+
+def test_plant_ends_if_its_control_socket_is_replaced():
+    with start_plant(*SMALL_PLANT):
+        process_ids = read_process_table("plant").values()
+        Path("plant/operator/control.socket").unlink()
+        Path("plant/operator/control.socket").touch()
+        wait_until(lambda: not any(map(is_process_alive, process_ids)))
+    run_plant_once()
+
+
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_plant_ends_if_its_directory_is_moved(is_restored):
     with start_plant(*SMALL_PLANT) as plant:

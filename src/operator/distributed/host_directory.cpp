@@ -190,7 +190,7 @@ std::string HostDirectory::describe_plant() const {
   Scenario scenario = scenario_;
   scenario.plant.own_unit_keys.clear();
   scenario.plant.own_network_keys.clear();
-  scenario.plant.glob_sources.clear();
+  scenario.plant.globs = {};
   // Messages between hosts hold the program's own structures, so the hosts must run the same executable.
   return fmt::format("up {} {}\n{}\n{}", state_.endpoints.http_port, state_.endpoints.modbus_port,
                      format_scenario(scenario), compute_checksum_text(read_file("/proc/self/exe")));

@@ -8,6 +8,7 @@
 #include "cluster/remote/remote_nodes.h"
 #include "cluster/takeover/run_placement.h"
 #include "cluster/takeover/takeover_service.h"
+#include "config/schedule.h"
 #include "core/cpus.h"
 #include "core/diagnostic.h"
 #include "core/disk_watchdog.h"
@@ -15,6 +16,7 @@
 #include "operator/distributed/record_cache.h"
 #include "operator/distributed/run_summary.h"
 #include "operator/distributed/spool_replication.h"
+#include "operator/runner/cycle_marker.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
@@ -61,11 +63,16 @@ class PlantHost {
         max_event_count_(max_event_count),
         run_(run),
         candidates_(list_candidates(placement_, scenario_.plant.layout)),
+        marked_cycle_limit_(read_marked_cycle_limit(directory_)),
         network_(placement_, self_, host.describe_plant()),
         takeover_(network_, {.state_path = directory_.get_state_directory() / "agreement.bin",
                              .candidates = candidates_,
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
-                             .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
+                             .get_clock_cycle =
+                                 [&] {
+                                   return std::max(get_clock_cycle(host_.get_scenario().plant.timing),
+                                                   marked_cycle_limit_ + 2 * kWarmUpCycleCount);
+                                 },
                              .on_state = std::bind_front(&PlantHost::store_runs, this),
                              .on_lease = share_view_expiry(),
                              .listen_address = host.get_listen_address(),
@@ -495,6 +502,7 @@ class PlantHost {
   }
 
   void store_runs(const ClusterState& state) const {
+    if (!state.runs.empty()) mark_cycle_limit(directory_, std::max(marked_cycle_limit_, state.runs.back().cycle_limit));
     try_write(options_,
               [&] { replace_file(directory_.get_path() / "runs.json", describe_own_runs(state).dump(1) + '\n'); });
   }
@@ -536,6 +544,7 @@ class PlantHost {
   HostSet joined_hosts_;
   std::mutex joined_hosts_mutex_;
 
+  Cycle marked_cycle_limit_;
   HostNetwork network_;
   TakeoverService takeover_;
   SimulatorQueue queue_;
