@@ -155,8 +155,8 @@ class DeadlineChecker {
     for (const NodeId node : {sender, receiver}) {
       const NodeFaults& faults = station_.faults.get_node(node);
       unhealthy |= evidence_.get_unhealthy(node) - faults.control_unaffected;
-      delayed |= faults.throttled | faults.stopped;
-      // A clock step brings two frames together.
+      delayed |= faults.stopped;
+      // The start or end of a timing fault can bring two frames together.
       for (const auto& [event, interval] : faults.timing_spans) {
         delayed.add({interval.start_ns, interval.start_ns + 1});
         if (interval.end_ns < kNever) delayed.add({interval.end_ns, interval.end_ns + 1});

@@ -17,7 +17,6 @@ std::vector<DeviceId> find_ancestry(const LanTopology& topology, DeviceId device
 
 /// Returns when the fault of `span` begins to affect its target's control messages, or kNever.
 TimeNs find_control_effect_time(const EventSpan& span, const Layout& layout) {
-  constexpr double kNegligibleClockErrorUs = 1;
   const Event& event = *span.event;
   switch (event.type) {
     case EventType::kDiskFault:

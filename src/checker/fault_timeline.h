@@ -9,6 +9,9 @@
 
 namespace peerex {
 
+/// A clock_error event of up to this size does not affect control messages.
+inline constexpr double kNegligibleClockErrorUs = 1;
+
 /// When an event was active. An instantaneous event has an empty interval.
 struct EventSpan {
   const Event* event = nullptr;

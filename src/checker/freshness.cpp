@@ -94,6 +94,8 @@ FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, 
                evidence.station.faults.find_outages(controller, bridge).widen(0, kResumeCycleCount * evidence.cycle_ns);
   }
   unhealthy_ = unhealthy_ - judged;
+  if (!(judged & evidence.station.faults.get_node(bridge).get_intervals(EventType::kClockError)).empty())
+    clock_error_ns_ += from_us(kNegligibleClockErrorUs);
   // The row of a firing instant at the edge of the window can lie outside it, by the bridge's clock error.
   const TimeInterval window = evidence.station.window;
   next_cycle_ = evidence.find_next_cycle(assessment.in_service_ns + (window.start_ns > 0 ? clock_error_ns_ : 0));

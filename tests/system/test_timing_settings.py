@@ -62,3 +62,12 @@ def test_stop_of_a_slow_node_is_replayed(delay_us):
             plant.wait_for_time(plant.read_status()["plant_ms"] + 500)
         plant.run_command("down")
     assert read_report("plant")["digest"] in run_peerex("run", "plant/replay.toml", "--output", "replay").stdout
+
+
+def test_pause_within_a_negligible_clock_error_of_the_firing_is_no_miss():
+    scenario = write_scenario("""duration_ms = 600
+        plant.unit_count = 1
+        timing.clock_error_us = 0
+        event = [{at_ms = 0, type = "clock_error", target = "u01.b1", offset_us = -1},
+                 {at_ms = 100.0005, type = "pause", target = "u01.b1", duration_ms = 5}]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
