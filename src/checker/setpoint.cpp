@@ -263,8 +263,10 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
     if (attempt.has_reply()) continue;
     // A running gateway can take longer, if the disks are slow.
-    const IntervalSet& stopped = evidence.station.faults.get_node(attempt.gateway).stopped;
-    if (attempt.sent_ns < earliest_ns && stopped.overlaps({attempt.sent_ns, kNever})) continue;
+    const NodeFaults& faults = evidence.station.faults.get_node(attempt.gateway);
+    const bool is_lost = faults.crashed.overlaps({attempt.sent_ns, kNever}) ||
+                         faults.stopped.covers({earliest_ns, evidence.station.window.end_ns});
+    if (attempt.sent_ns < earliest_ns && is_lost) continue;
     const auto is_its_event = [&](const EventSpan& span) {
       return span.event->type == EventType::kSetpoint && span.event->target == evidence.unit &&
              span.interval.start_ns >= std::min(earliest_ns, attempt.sent_ns) &&

@@ -129,6 +129,7 @@ def test_cleared_conditional_fault_stands_for_its_repetitions():
         assert "Verdict: pass" in plant.run_command("down").stdout
 
 
-def test_request_that_waits_for_slow_disks_at_the_end_is_undecided():
+@pytest.mark.parametrize("faults", [[], ['{at_ms = 1895, type = "pause", target = "gateway1", duration_ms = 1}']])
+def test_request_that_waits_for_slow_disks_at_the_end_is_undecided(faults):
     events = ['{at_ms = 1890, type = "setpoint", target = "u01", value_pu = 1.04, request_id = "raise"}']
-    assert "still in progress" in run_unit(2000, "timing.disk_sync_us = 120000", events, 3)
+    assert "still in progress" in run_unit(2000, "timing.disk_sync_us = 120000", events + faults, 3)
