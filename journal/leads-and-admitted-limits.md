@@ -81,19 +81,19 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | B51 | fixed | `has_no_breach()` and `is_safe()` accept `undecided` only for a final transient or a record, and every test that uses them still passes. |
 | `slow_rejoin` in campaign seed 88101, run 191 | fixed | Two builds from before `journal/joiner-with-two-sensors-never-rejoins.md` fail it, with a joiner that hears two sensors, and the present one passes. |
 | A3, B20: an archive of 40 units lacks a record for 2.65 s | fixed | `record-not-replicated-in-time.md`; the campaign's scenario is a system test, and meets the limit. |
-| A13: the dump estimate is fitted, and archives have no congestion control | open | Partly fixed (`analyze-accepts-late-dump.md`): of barely accepted thin trunks, 77 of 600 had a late dump before and 6 of 521 after; each run gives `fail`. |
-| A22, B47: a trigger that arrives over 1 s late loses a healthy sensor's record | limit | By reading: only the cut-off sensor knew the event, a ring of any size overwrites samples after some delay, and the record is reported as `trigger_missed`. |
+| A13: the dump estimate is fitted, and archives have no congestion control | fixed | `analyze-accepts-late-dump.md`: none of 2,400 barely accepted plants had a late dump; it remains an estimate. |
+| A22, B47: a trigger that arrives over 1 s late loses a healthy sensor's record | limit | Tried with an event that only an isolated sensor saw: after 0.5 and 0.98 s all six records complete, and after 1.1 and 3 s five are listed as `trigger_missed`; a ring of any size overwrites samples after some delay. |
 | A23, B2: records are lost if the simulator's run ends before the spool is copied | fixed | `spooled-record-lost-at-takeover.md`: a spooled sample is on other hosts; samples not yet taken or spooled when the run ends are reported lost, as on one machine. |
 | A33, B55: no third-party COMTRADE reader was run | no bug | python-comtrade 0.3.5 read a complete and a partial record correctly (`comtrade-readers.md`); the Grid Solutions Framework and the standard's text were not tried. |
 | B1: a complete record on one host only | fixed | `complete-record-lost-with-one-host.md` and `newer-spool-confirms-unreplicated-record.md`; it still happens if one host has both archives, or once a sensor reuses the spool while the other archive is down. |
 | B3: a takeover forgets `not_archived` records | fixed | `takeover-forgets-not-archived-records.md`. |
-| B4: without archives, the ninth record is `spool_full`, and a trigger can be forgotten | limit | By reading: a spool is finite and the loss is reported; a confirmed trigger and a `not_archived` report are on the simulator's disk, so only an unconfirmed trigger whose nodes all restart before spooling it leaves no row. |
-| A whole record in `records/` is listed as lost after a kill before the index write | limit | By reading: it was never reported complete, the index has no extent or checksum to verify it by, a kill a few cycles earlier loses it too, and the files stay. |
+| B4: without archives, the ninth record is `spool_full`, and a trigger can be forgotten | limit | Tried with ten confirmed triggers: 48 records complete, and 12 are listed as `spool_full`, or as `not_archived` after a kill; by reading, only an unconfirmed trigger whose nodes all restart before spooling it leaves no row. |
+| A whole record in `records/` is listed as lost after a kill before the index write | limit | Tried: the records complete from their spools; only with the sensors' disks full too are they listed as `source_restarted`, because no stored checksum can verify the files, which stay. |
 | A booting archive sends no credit until it has read the other's index | fixed | `large-index-delays-new-records.md`; a running plant with 252,000 entries then passed with a trigger at its start. |
 | Each boot queues every `source_unreachable` record ahead of new ones | fixed | `large-index-delays-new-records.md`. |
 | A run with fewer units drops their `not_archived` entries (three leads) | fixed | `test_unarchived_records_outlive_a_run_without_their_unit` shows that they stay. |
 | A stale `unarchived.bin` lists an expired record as lost | fixed | `expired-record-returns-as-lost.md`. |
-| A gateway's copy of `unarchived.bin` outlives a takeover | fixed | By reading: each listing copies or removes it, or names the simulator in `unavailable_sources`, and the new simulator rebuilds its file from the stored triggers. |
+| A gateway's copy of `unarchived.bin` outlives a takeover | fixed | Tried on four hosts: six Lost rows became complete after the simulator's host was killed, with and without its disk. |
 | With retention, a failed archive's index lists deleted records as pending | fixed | `expired-record-returns-as-lost.md`. |
 | An older copy of an index overwrites a newer one | fixed | `late-reply-replaces-newer-index.md`. |
 | A file that needs over 4 s between hosts cannot be downloaded or checked | fixed | `slow-copy-between-hosts-fails.md`; `peerex records` downloaded a record of 3.84 MB over 2 Mbit/s. |
@@ -104,7 +104,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A record lost by file damage is reported as `source_restarted` | fixed | `damaged-record-blames-sensor.md`. |
 | A replica is renamed into the sensor's directory without a sync | no bug | By reading: its content is synced, and if a power loss undoes the rename, the next start collects it again. |
 | Reads open record files for writing | fixed | By reading: `node_disk.cpp` opens a file read-only unless the batch writes to it. |
-| A listing reads both indices on the thread that serves setpoints | limit | With 252,000 entries in each index a listing took 0.6 s, and setpoints sent meanwhile were all acknowledged, after at most 1.5 s. |
+| A listing reads both indices on the thread that serves setpoints | fixed | `record-list-polls-refuse-setpoints.md`: with 128,000 records and four consoles, none of 166 setpoints was refused. |
 | More sensors after a trigger with both archives down invent lost records | fixed | `added-sensors-invent-lost-records.md`. |
 | The index migration discards an intact `.dat` | fixed | `missing-config-discards-intact-data.md`. |
 | Only the newest replicated spool is remembered | fixed | `newer-spool-confirms-unreplicated-record.md`. |
@@ -224,3 +224,17 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A trigger of several units gives 400 although some recorded | fixed | partly-accepted-trigger-gives-400.md. |
 | `Host: [::1].example.test` is accepted | fixed | host-with-suffix-accepted.md. |
 | Long switch names overflow the telemetry's packet | no bug | 300 switches with names of the maximum length and all uplinks down gave a network document of 136,419 bytes; the largest counters would add about 38,000, and the limit is 196,608. |
+| A limited excess widens the speed band without a cap, and stops decaying after any restart | fixed | `limited-excess-excuses-without-decay.md`: it could turn `fail` into `outside`, never into `pass`; shown on synthetic histories only. |
+| `freshness` resets the command order without a clock fault | no bug | By reading: the reset needs an applied command ahead of true time, which breaches `unpublished_command` unless the bridge's clock is wrong. |
+| The stability test omits lasting grid faults | fixed | `lasting-grid-fault-hides-instability.md`; an island is still tested without them. |
+| All drivers can leave sensors out together | fixed | `joiner-asks-one-peer.md`; two drivers still can, within their budget. |
+| Three wrong sensors beside a faulty one of two or three bridges | fixed | `faulty-bridge-hides-three-wrong-sensors.md`, except just after a switching. |
+| Three noisy sensors fail `twin_deviation` | limit | With eight times the reference noise, an error of twice the noise in one of three sensors biases their median, and the voltage really is 0.31% from the twin's; the other eight trials passed. |
+| `commission` fails the steady state of u01 in `example.dyr` | no bug | Its largest voltage error is 0.054%, and the limit is 0.05%. |
+| `commission --force --procedure` leaves other procedures' runs | limit | The new reports refer to none of them; the manual says so. |
+| `clear --id` after a takeover can end another request | open | By reading: ids count from the start of each run, and the command names no run. It prints what it has ended. |
+| A killed run whose first segment was deleted by hand is blamed on retention | open | Seen once; `export` names the missing time, but exits with 0. |
+| An alarm reply keeps `stale: false` across a pause | fixed | `alarm-reply-not-stale-after-pause.md` |
+| 366 alarm rows vanished after both gateways' disks were replaced | open | Not reproduced: 48 replacements of both disks in turn on running plants of 2 to 6 units on one host, each after `stale` had cleared and some with a cut, pause or crash of the other gateway, lost no event; several hosts were not tried. |
+| `not_acknowledged` at 8,000 requests/s | open | Not reproduced in 9 `inprocess` runs of 1 to 40 units, some with a dump or crashes; journal/retry-during-eviction-gives-fail.md and journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md fix two causes of that clause under load. |
+| Alarm rows after both gateways' disks are replaced in quick succession | limit | In 150 in-process runs whose observers had restarted, changes were lost only if the second disk was emptied sooner than the copy takes, at about 3,000 changes per second (none of 64 runs with a gap of 700 ms or more); that could explain the 366 rows, whose run was not available. |
