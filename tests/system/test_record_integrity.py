@@ -6,6 +6,8 @@ import shutil
 import struct
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -83,6 +85,24 @@ def test_gateway_acknowledges_a_setpoint_while_it_reads_an_index(path, status):
             write = executor.submit(plant.send_request, "units/u01/setpoint", {"value_pu": 1.001})
             assert write.result(60)[0] == 200
         assert listing.result(TIMEOUT_S)[0] == status
+
+
+def test_listings_that_arrive_during_a_read_of_the_indices_share_the_next_read():
+    with start_plant(*SMALL_PLANT) as plant, ExitStack() as stack:
+        index_path = Path("plant/operator/unarchived.bin")
+        os.mkfifo(index_path)
+        first, *others = [stack.enter_context(closing(HTTPConnection("127.0.0.1", plant.http_port, timeout=30)))
+                          for _ in range(9)]
+        first.request("GET", "/api/v1/records")
+        with index_path.open("wb"):
+            for connection in others:
+                connection.request("GET", "/api/v1/records")
+            # The gateway's event loop has read those requests once it has answered a later one.
+            plant.fetch_json("status")
+        assert first.getresponse().status == 200
+        # This ends the second read of the FIFO. A third would block.
+        index_path.write_bytes(b"")
+        assert [connection.getresponse().status for connection in others] == [200] * 8
 
 
 def test_damaged_files_are_never_served_and_are_repaired():

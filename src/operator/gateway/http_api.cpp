@@ -88,11 +88,17 @@ Awaitable<json> fetch_records(FrontEnd& front_end, std::string name) {
   co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }
 
-/// Reads the indices and calls `visit`, both in a worker thread.
+/// Reads the indices and calls `visit`, both in a worker thread. All requests that wait when a read starts share its
+/// result, so that a backlog costs one read.
 Awaitable<void> visit_record_index(const FrontEnd& front_end, std::function<void(const RecordIndex&)> visit) {
+  thread_local std::shared_ptr<std::optional<RecordIndex>> next_index;
+  if (!next_index) next_index = std::make_shared<std::optional<RecordIndex>>();
+  const auto shared_index = next_index;
   const std::shared_ptr<void> lock = co_await record_index_mutex.acquire_lock();
+  if (shared_index == next_index) next_index.reset();
   const std::function<void()> task = [&] {
-    visit(RecordIndex(front_end.get_options().directory, front_end.get_model().get_plant()));
+    std::optional<RecordIndex>& index = *shared_index;
+    visit(index ? *index : index.emplace(front_end.get_options().directory, front_end.get_model().get_plant()));
   };
   co_await run_in_worker_thread(task);
 }
