@@ -23,7 +23,9 @@ Counting such peers as failed on every host was rejected: a failure starts a new
 
 ## Cost
 
-The takeover needs 6 to 15 s. If a firewall drops all connections of the simulator's host once, there is now a takeover instead of
+Each connection is given up after 5 s, and they can stall one after another. With four hosts, the next run was agreed after 11 to 17 s in 15 trials,
+and served after 12 to 19 s. A model that tested it saw up to 34 s. A host now cancels its calls to the old simulator; in one of the ten trials before that, one counted as failed
+at the start of the next run, probably because it waited for such a call. If a firewall drops all connections of the simulator's host once, there is now a takeover instead of
 a crash of all racks.
 
 ## Test

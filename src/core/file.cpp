@@ -68,7 +68,7 @@ FileDescriptor create_replacement_file(const std::filesystem::path& path, unsign
 
 void commit_replacement_file(const std::filesystem::path& path, const FileDescriptor& file, std::string_view content) {
   const std::filesystem::path temporary_path = get_temporary_path(path);
-  write_all(file, std::as_bytes(std::span(content)));
+  write_at(file, 0, std::as_bytes(std::span(content)), "cannot write " + temporary_path.string());
   check_system_call(fdatasync(file.get()), "cannot sync " + temporary_path.string());
   std::filesystem::rename(temporary_path, path);
 }

@@ -160,6 +160,17 @@ def test_host_that_receives_no_datagrams_says_so_and_gives_up_its_run():
         wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
 
 
+def test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict():
+    with prepare_hosts(SHARES) as hosts:
+        hosts.start_hosts(*SHARES)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        hosts.proxy.drops_all_datagrams = True
+        wait_until(Path("a/report.json").exists, TIMEOUT_S)
+        hosts.proxy.drops_all_datagrams = False
+        wait_until(lambda: read_runs("b")[0]["has_finished"], TIMEOUT_S)
+        assert [interval["verdict"] for interval in read_runs("b")[0]["intervals"]] == ["pass"]
+
+
 def test_nodes_of_a_host_that_receives_no_datagrams_count_as_crashed():
     with prepare_hosts(SHARES) as hosts:
         def wait_for_plant(duration_ms):

@@ -349,6 +349,25 @@ def test_record_that_takes_over_4_s_to_copy_between_hosts_is_downloaded():
             assert download.result() == content
 
 
+@pytest.mark.parametrize("archive", ["c/nodes/archive2", "d/nodes/archive1"])
+def test_at_most_one_download_waits_for_a_hung_file_if_the_other_archive_has_the_record(hosts, archive):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    advance_plant(load, 300)
+    inject_fault("pause", "archive*")
+    advance_plant(load, 100)
+    path = next(Path(archive, "records").glob("*.dat"))
+    content = path.read_bytes()
+    path.unlink()
+    os.mkfifo(path)
+    url = f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{path.name}"
+    if archive.endswith("1"):
+        assert OPENER.open(url, timeout=TIMEOUT_S).read() == content
+    # The copy of the hung file would fail only after 10 s.
+    assert OPENER.open(url, timeout=9.5).read() == content
+
+
 def test_records_stay_listed_if_their_only_archive_is_lost_with_the_simulator():
     with prepare_hosts(SHARES_WITH_ARCHIVE_ON_SIMULATOR, uses_proxy=False) as hosts:
         hosts.start_hosts(*SHARES)

@@ -18,6 +18,8 @@ namespace {
 constexpr std::chrono::nanoseconds kFailureCheckInterval{kReceiveTimeoutNs};
 /// In plant time. A link that drops large packets can still pass the first few steps after a rejoin.
 constexpr TimeNs kStallRecoveryNs = 100 * kMillisecond;
+/// More than a run needs for ending after it was told to.
+constexpr Cycle kMaxUnservedCycleCount = 256;
 
 }  // namespace
 
@@ -219,10 +221,20 @@ bool RemoteHost::join_run() {
   return reply.has_value();
 }
 
+void RemoteHost::check_service() {
+  const Clock::time_point now = Clock::now();
+  if (session_ == kNoHostSession || is_served()) {
+    served_time_ = now;
+    unserved_cycle_count_ = 0;
+  } else if (++unserved_cycle_count_ > kMaxUnservedCycleCount &&
+             now - served_time_ > std::chrono::nanoseconds(network_.get_placement().failure_timeout_ns)) {
+    finish_wait(session_, now, false);
+  }
+}
+
 std::map<NodeId, DiskState> RemoteHost::try_rejoin(TimeNs time_ns) {
   time_ns_ = time_ns;
-  // Its steps can still succeed, as when only datagrams are blocked.
-  if (session_ != kNoHostSession && !is_served()) finish_wait(session_, Clock::now(), false);
+  check_service();
   if (session_ != kNoHostSession && time_ns > rejoin_time_ns_ + kStallRecoveryNs) is_stalled_ = false;
   // In a continued run, the hosts report what they serve.
   if (session_ == kNoHostSession && backoff_.allows_rejoin(Clock::now()) && (run_ != nullptr || probe_host()) &&

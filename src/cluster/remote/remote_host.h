@@ -92,6 +92,9 @@ class RemoteHost {
   /// Returns false if the host is absent. Adds the nodes whose data it has lost to lost_disks_.
   bool join_run();
   [[nodiscard]] bool is_served() const { return run_ == nullptr || run_->is_served_by(channel_.get_peer()); }
+  /// Fails a host that is not is_served() although its steps succeed, as when only datagrams are blocked. Waits a
+  /// failure timeout and kMaxUnservedCycleCount cycles, so that a run that has lost its majority ends with all nodes.
+  void check_service();
   /// Moves the requests of nodes that are not on the host to `failed_requests`, and returns the session of the others.
   [[nodiscard]] HostSessionId prepare_batch(Worker& worker, std::vector<const StepRequest*>& failed_requests);
   /// In a continued run a node's defect ends only its host, which then counts as failed. Returns whether `reply`
@@ -136,6 +139,8 @@ class RemoteHost {
   bool has_unconfirmed_command_ = false;
   TimeNs time_ns_ = 0;
   TimeNs rejoin_time_ns_ = 0;
+  Clock::time_point served_time_;
+  Cycle unserved_cycle_count_ = 0;
   double max_wait_ms_ = 0;
   int failure_count_ = 0;
   int rejoin_count_ = 0;

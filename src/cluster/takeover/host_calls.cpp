@@ -42,6 +42,15 @@ std::optional<json> HostCalls::call_host(HostId host, const json& request, TimeN
   return document.contains("reply") ? std::optional(std::move(document["reply"])) : std::nullopt;
 }
 
+void HostCalls::cancel_calls(HostId host) {
+  const std::scoped_lock lock(mutex_);
+  auto call = waiting_calls_.lower_bound({host, 0, 0});
+  while (call != waiting_calls_.end() && std::get<0>(call->first) == host) {
+    call->second.set_value(json());
+    call = waiting_calls_.erase(call);
+  }
+}
+
 std::optional<TimeNs> HostCalls::convert_time_ns(HostId host, TimeNs time_ns) const {
   if (host == network_.get_own_id()) return time_ns;
   const ClockSample clock = network_.get_status(host).clock;

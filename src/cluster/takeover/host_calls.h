@@ -45,6 +45,8 @@ class HostCalls {
   /// Returns nullopt once the host has failed, or after `timeout_ns`. A request that arrives later is not executed.
   /// `host` may be this one.
   [[nodiscard]] std::optional<nlohmann::json> call_host(HostId host, const nlohmann::json& request, TimeNs timeout_ns);
+  /// Makes each call_host() that is waiting for `host` return nullopt. The request may still be executed.
+  void cancel_calls(HostId host);
   /// Converts an instant of this host's monotonic clock into one of `host`'s. Returns nullopt if that clock is unknown.
   [[nodiscard]] std::optional<TimeNs> convert_time_ns(HostId host, TimeNs time_ns) const;
 

@@ -79,7 +79,7 @@ class PlantHost {
                              .has_gateway = host.has_gateway()}),
         spools_(directory_, scenario_.plant.layout, placement_, calls_),
         spool_sender_(scenario_.plant.layout, spools_),
-        records_(directory_, scenario_.plant.layout, placement_, self_, calls_, spool_sender_),
+        records_(directory_, host.get_scenario().plant, placement_, self_, calls_, spool_sender_),
         calls_(network_, std::bind_front(&PlantHost::handle_call, this)),
         relay_(host.get_control_listener(), network_, calls_, queue_,
                {.find_simulator = std::bind_front(&PlantHost::find_simulator, this),
@@ -247,9 +247,12 @@ class PlantHost {
 
   void serve_run(const Scenario& scenario, const ContinuedRun& run) {
     takeover_.access_takeover([&](Takeover& takeover) { takeover.set_served_run(run.number); });
-    const std::jthread replicator(std::bind_front(&PlantHost::replicate_spools, this, std::cref(run)));
+    std::jthread replicator(std::bind_front(&PlantHost::replicate_spools, this, std::cref(run)));
     serve_remote_nodes(network_, 0, scenario.plant, options_, &run);
     takeover_.access_takeover([](Takeover& takeover) { takeover.set_served_run(0); });
+    // The next run would start without this host while it waits for an owner whose link has stalled.
+    replicator.request_stop();
+    calls_.cancel_calls(run.placement.station_hosts[0]);
   }
 
   /// The first hosts of list_replica_hosts() hold the replicas, and form a majority with the simulator's host.

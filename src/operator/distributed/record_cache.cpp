@@ -7,6 +7,7 @@
 #include "history/unavailable_files.h"
 #include "nodes/archive/catalog.h"
 #include "operator/service/settled_records_file.h"
+#include "operator/view/record_index.h"
 
 namespace peerex {
 namespace {
@@ -46,14 +47,15 @@ std::optional<json> request_file(HostCalls& calls, HostId host, json call) {
 
 }  // namespace
 
-RecordCache::RecordCache(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
-                         HostCalls& calls, const SpoolSender& spool_sender)
+RecordCache::RecordCache(const PlantDirectory& directory, const PlantConfig& plant, const Placement& placement,
+                         HostId self, HostCalls& calls, const SpoolSender& spool_sender)
     : directory_(directory),
-      plant_layout_(layout),
-      layout_(get_widest_layout(layout)),
+      plant_(plant),
+      layout_(get_widest_layout(plant.layout)),
       self_(self),
       calls_(calls),
       spool_sender_(spool_sender) {
+  const Layout& layout = plant.layout;
   for (int index = 0; index < layout.archive_count; ++index) {
     const NodeId node = layout.get_node(NodeRole::kArchive, kNoUnit, index);
     archives_.push_back({placement.node_hosts[0][node], PlantDirectory("").get_node_directory(layout, node)});
@@ -61,12 +63,24 @@ RecordCache::RecordCache(const PlantDirectory& directory, const Layout& layout, 
 }
 
 json RecordCache::fetch_for_gateway(const std::string& name, HostId owner) {
-  const auto has_name = [&](const std::string& other, Cycle, bool) { return other == name; };
+  bool has_intact_copy = false;
+  const auto is_selected = [&](const std::string& other, Cycle, bool) { return other == name && !has_intact_copy; };
+  // This thread must not read the files of a local archive, which can hang.
+  const bool verifies_copy = !name.empty() && std::ranges::count(archives_, self_, &Archive::host) == 0;
   std::vector<std::string> sources;
-  for (const Archive& archive : archives_) {
-    if ((archive.host == self_ ? copy_local_index(archive) : fetch_archive(archive, has_name)) == FetchResult::kFailed)
+  const std::size_t first_index = first_archive_index_;
+  for (std::size_t offset = 0; offset < archives_.size(); ++offset) {
+    if (verifies_copy && offset > sources.size())
+      has_intact_copy = RecordIndex(directory_, plant_).read_record_file(name + ".dat").has_value();
+    const std::size_t index = (first_index + offset) % archives_.size();
+    const Archive& archive = archives_[index];
+    if ((archive.host == self_ ? copy_local_index(archive) : fetch_archive(archive, is_selected)) ==
+        FetchResult::kFailed) {
       sources.push_back(archive.path.filename());
+      first_archive_index_ = index + 1;
+    }
   }
+  std::ranges::sort(sources);
   const std::size_t archive_count = archives_.size() - sources.size();
   if (owner != self_ && fetch_file(owner, PlantDirectory("").get_unarchived_index_path(),
                                    directory_.get_unarchived_index_path()) == FetchResult::kFailed) {
@@ -111,9 +125,9 @@ SpoolReplication::CopyCounts RecordCache::count_copies() {
   for (const Archive& archive : archives_) {
     const json reply =
         request_file(calls_, archive.host, make_read_call(archive.path / kIndexPath, "")).value_or(json::object());
-    for (const CatalogEntry& entry : decode_entries(reply.value("content", ""), plant_layout_)) {
+    for (const CatalogEntry& entry : decode_entries(reply.value("content", ""), plant_.layout)) {
       if (entry.stage == RecordStage::kComplete)
-        ++counts[{get_sensor_node(plant_layout_, entry.key), entry.key.trigger_cycle}];
+        ++counts[{get_sensor_node(plant_.layout, entry.key), entry.key.trigger_cycle}];
     }
   }
   return counts;

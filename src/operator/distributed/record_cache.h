@@ -9,7 +9,7 @@ namespace peerex {
 class RecordCache {
  public:
   /// The arguments outlive the cache. `calls` need not be constructed yet.
-  RecordCache(const PlantDirectory& directory, const Layout& layout, const Placement& placement, HostId self,
+  RecordCache(const PlantDirectory& directory, const PlantConfig& plant, const Placement& placement, HostId self,
               HostCalls& calls, const SpoolSender& spool_sender);
 
   /// Copies each archive's index, the list of unarchived records from `owner`, and the complete record `name` unless
@@ -49,13 +49,15 @@ class RecordCache {
   [[nodiscard]] std::string mark_unreplicated_records(std::string_view index) const;
 
   const PlantDirectory& directory_;
-  const Layout& plant_layout_;
+  const PlantConfig& plant_;
   /// See get_widest_layout().
   Layout layout_;
   HostId self_;
   HostCalls& calls_;
   const SpoolSender& spool_sender_;
   std::vector<Archive> archives_;
+  /// The archive that is asked first. It follows the last one that failed, whose file may hang.
+  std::atomic<std::size_t> first_archive_index_ = 0;
   std::atomic<std::uint64_t> fetch_count_ = 0;
   /// Serialises the changes of files, and guards the member below it.
   std::mutex mutex_;

@@ -1,0 +1,7 @@
+# After a UDP outage at the simulator's host, `down` gave `no_verdict`
+
+- **Found by** a model that tested the fix of `udp-blocked-gateway-stays-stale.md`, which caused it.
+- **Cause.** The simulator failed all hosts at once, and ran its last cycles without the racks.
+- **Fix.** A host whose steps succeed fails only after another failure timeout and 256 cycles. A run without a majority has ended by then.
+- **Test.** Only the tester's script, with network namespaces, showed the bug; it passes now. `test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict`
+  has the same fault on loopback, but passed without the fix too.
