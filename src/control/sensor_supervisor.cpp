@@ -29,8 +29,10 @@ constexpr double kMaxEstimateAgeS = 0.01;
 
 /// The fewest sensors that can form two groups which each agree.
 constexpr int kMinTieCount = 4;
-/// The damper currents of a switching are negligible after this many subtransient time constants.
-constexpr double kDamperDecayFactor = 4;
+/// A larger change of the field current is a transient, in which the steady-state equations can favour wrong sensors.
+constexpr double kMaxSteadyFieldChangePu = 0.1;
+/// The rotor swing and the transient flux decay in this time.
+constexpr double kTransientDecayS = 2;
 
 constexpr std::uint8_t kFrozenCycleCount = 30;
 /// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
@@ -57,7 +59,6 @@ SensorSupervisor::SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, 
     : min_field_change_pu_(noise_rms_pu < kMinVisibleNoisePu ? kNoiselessFieldChangePu : 0),
       tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * noise_rms_pu)),
       cycle_s_(cycle_s),
-      damper_decay_s_(kDamperDecayFactor * std::max(unit.generator.tdo_pp, unit.generator.tqo_pp)),
       estimator_(unit) {}
 
 void SensorSupervisor::update(std::span<const SensorSample> samples, const SelectedMeasurement& selected,
@@ -81,12 +82,13 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   if (near_mask == 0 && std::popcount(selected.sensor_mask) == 2) readmit_recovering_sensors();
 
   const double estimate_pu = update_estimate(selected.measurement, command);
-  const bool have_dampers_settled = update_switching_age_s(selected.measurement) >= damper_decay_s_;
+  const bool is_tie = near_mask == 0 && std::popcount(selected.sensor_mask) >= kMinTieCount;
+  const bool has_rotor_settled = update_transient_age_s(selected.measurement, is_tie) >= kTransientDecayS;
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
     References references = find_references(samples, valid_mask & ~frozen_mask_, median_pu, estimate_pu);
-    const bool is_tie = near_mask == 0 && std::popcount(selected.sensor_mask) >= kMinTieCount;
-    if (is_tie && have_dampers_settled && std::isnan(references.nearest_pu)) {
+    const bool is_estimate_wrong = !std::isnan(estimate_pu) && std::isnan(references.nearest_pu);
+    if (is_tie && has_rotor_settled && is_estimate_wrong) {
       // The median of a tie is wrong in any case, and the estimate fails while the bridges fire different commands.
       references = find_references(samples, selected.sensor_mask, median_pu, find_best_reading_pu(samples, selected));
       references.estimate_pu = kNan;
@@ -105,10 +107,15 @@ double SensorSupervisor::update_estimate(const Measurement& median, double comma
   return last_estimate_pu_;
 }
 
-double SensorSupervisor::update_switching_age_s(const Measurement& median) {
+double SensorSupervisor::update_transient_age_s(const Measurement& median, bool is_tie) {
   const double step_pu = median.field_current_pu - std::exchange(last_field_current_pu_, median.field_current_pu);
-  switching_age_s_ = std::abs(step_pu) > kEstimateToleranceFactor * tolerance_pu_ ? 0 : switching_age_s_ + cycle_s_;
-  return switching_age_s_;
+  transient_age_s_ = std::abs(step_pu) > kEstimateToleranceFactor * tolerance_pu_ ? 0 : transient_age_s_ + cycle_s_;
+  if (std::isnan(steady_field_current_pu_)) steady_field_current_pu_ = median.field_current_pu;
+  if (std::abs(median.field_current_pu - steady_field_current_pu_) > kMaxSteadyFieldChangePu) {
+    steady_field_current_pu_ = median.field_current_pu;
+    if (!is_tie) transient_age_s_ = 0;
+  }
+  return transient_age_s_;
 }
 
 void SensorSupervisor::readmit_recovering_sensors() {

@@ -54,8 +54,9 @@ class SensorSupervisor {
   };
 
   [[nodiscard]] double update_estimate(const Measurement& median, double command);
-  /// Returns the time since the last step of the field current, which only a switching in the grid causes.
-  [[nodiscard]] double update_switching_age_s(const Measurement& median);
+  /// Returns the time since the last step of the field current, which only a switching in the grid causes, or its last
+  /// large change without a tie. A tie changes the field current itself.
+  [[nodiscard]] double update_transient_age_s(const Measurement& median, bool is_tie);
   /// Gives two sensors that disagree a third for their vote: an excluded one that was right in the previous cycle.
   void readmit_recovering_sensors();
   void update_probation(std::size_t sensor_count);
@@ -82,9 +83,9 @@ class SensorSupervisor {
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;
-  double damper_decay_s_;
   double last_field_current_pu_ = NAN;
-  double switching_age_s_ = HUGE_VAL;
+  double steady_field_current_pu_ = NAN;
+  double transient_age_s_ = HUGE_VAL;
   double last_estimate_pu_ = 0;
   double estimate_age_s_ = HUGE_VAL;
   std::array<SensorState, kMaxSensorsPerUnit> states_;

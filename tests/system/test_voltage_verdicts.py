@@ -83,6 +83,20 @@ def test_three_wrong_sensors_are_excluded_beside_faulty_bridges(bridge_count, fa
     assert json.loads(Path("run/report.json").read_text())["metrics"]["max_voltage_error_pct"] < 1
 
 
+@pytest.mark.parametrize("settings, events, ramp, status, max_pct", [
+    ('regulator.model = "SEXS"', ['{at_ms = 500, type = "load_rejection", target = "u01"}'],
+     "at_ms = 1000, gain = 0.7, ramp_ms = 1000", 1, 20),
+    ("seed = 61\nplant.bridges_per_unit = 3", ['{at_ms = 100, type = "crash", target = "u01.b[23]"}',
+                                               '{at_ms = 500, type = "grid_voltage", value_pu = 1.1, ramp_ms = 20}'],
+     "at_ms = 628, gain = 1.3, ramp_ms = 2000", 0, 5)])
+def test_tie_during_a_transient_does_not_exclude_the_correct_sensors(settings, events, ramp, status, max_pct):
+    generator = ('generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, '
+                 "tdo_pp = 0.03}")
+    drift = f'{{type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", {ramp}}}'
+    assert "tripped" not in run_unit(5000, f"{settings}\n{generator}", [*events, drift], status)
+    assert json.loads(Path("run/report.json").read_text())["metrics"]["max_twin_deviation_pct"] < max_pct
+
+
 def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():
     crash = '{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'
     settings = ("regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 0.5, field_current_gain = 0.05, "
