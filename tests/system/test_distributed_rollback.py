@@ -301,3 +301,11 @@ def test_rack_that_missed_a_change_of_setpoint_and_limits_does_not_block_the_sta
         load = wait_for_run(hosts, 2)
         wait_until(lambda: load.wait_for_document("status")["units"][0]["driving_controller_count"] == 4, TIMEOUT_S)
         assert load.wait_for_document("units/u01/setpoint")["value_pu"] == 1.005
+
+
+def test_host_keeps_a_copy_of_a_damaged_setpoint_store():
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        run_plant(hosts, [1])
+        Path("c/nodes/u01.c3/setpoint.store").write_bytes(b"damaged")
+        run_plant(hosts, [2, 3])
+        assert b"damaged" in [path.read_bytes() for path in Path("c").glob("rejected/u01.c3/setpoint.store.*")]

@@ -7,6 +7,7 @@
 #include "cluster/takeover/host_calls.h"
 #include "core/error.h"
 #include "history/checksum.h"
+#include "nodes/controller/store_format.h"
 #include "nodes/factory/factory.h"
 #include "operator/plant/exit_report.h"
 #include "operator/plant/token.h"
@@ -20,6 +21,16 @@ namespace {
 
 constexpr TimeNs kPeerTimeoutNs = 2 * kSecond;
 constexpr std::chrono::milliseconds kPeerPollInterval{10};
+
+/// Copies the store, since the run empties `node_directory` and has no initial_state. Does nothing if that fails.
+void keep_rejected_store(const PlantDirectory& directory, const std::filesystem::path& node_directory) try {
+  const std::string content = read_file(node_directory / kSetpointStorePath);
+  const std::filesystem::path path = directory.get_path() / "rejected" / node_directory.filename();
+  create_durable_directories(path);
+  replace_file_durably(path / fmt::format("{}.{}", kSetpointStorePath, compute_checksum_text(content)), content);
+} catch (const std::system_error&) {
+  return;
+}
 
 }  // namespace
 
@@ -218,6 +229,7 @@ json HostDirectory::read_stores(const PlantConfig& plant) const {
     const auto defect = find_store_defect(get_directory(), plant, layout.get_unit(node), layout.get_role_index(node));
     if (!defect) continue;
     create_durable_directories(get_directory().get_node_directory(layout, node));
+    keep_rejected_store(get_directory(), get_directory().get_node_directory(layout, node));
     defects.push_back({{"node", node}, {"message", fmt::format("host {}: {}", placement_.hosts[self_].name, *defect)}});
   }
   return {{"boot_states", read_boot_states(get_directory(), plant)}, {"defects", std::move(defects)}};
