@@ -2,6 +2,6 @@
 
 - **Found by** a model that tested the fix of `restore-over-directory-reuses-cycles.md`.
 - **Cause.** Only a plant on one machine had the marker.
-- **Fix.** Each host marks the agreed limit, and starts no run below the marker that it found at boot.
+- **Fix.** Each host marks the agreed limit, and reports the marker that it found at boot. A run starts above those of all live hosts. The first attempt used only the simulator's marker, which a model that tested it defeated with a new disk.
 - **Limit.** Release 0.2.0 wrote no marker, so a restore over its runs must go into an empty directory.
 - **Test.** `test_hosts_start_above_the_cycle_marker_of_a_later_run`.

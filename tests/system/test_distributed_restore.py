@@ -17,7 +17,7 @@ def test_hosts_start_above_the_cycle_marker_of_a_later_run():
         for name in SHARES:
             marker_path, = Path(name, "operator").glob("cycle_limit.*")
             assert int(marker_path.suffix[1:]) > read_runs(name)[0]["first_cycle"]
-            marker_path.with_suffix(f".{later_cycle}").touch()
+        Path(f"d/operator/cycle_limit.{later_cycle}").touch()
         restart_hosts(hosts, *SHARES)
         wait_until(lambda: read_status(hosts)["run"]["number"] >= 2, TIMEOUT_S)
         stop_plant(hosts)

@@ -21,6 +21,7 @@ struct HostReport {
   std::uint64_t first_run = 0;
   /// The time since this process was asked to stop the plant, once that stop is complete; or 0.
   TimeNs stop_request_age_ns = 0;
+  Cycle marked_cycle_limit = 0;
   std::uint32_t can_simulate = 0;
   std::uint32_t has_stopped = 0;
 
@@ -82,6 +83,8 @@ class Takeover {
     std::int64_t identifier = 0;
     /// A gateway must stop in a minority, so its host's task then becomes kWait; see has_lost_owner().
     bool has_gateway = true;
+    /// This host's disk may hold data of the cycles below it, even if the agreed state has been set back.
+    Cycle marked_cycle_limit = 0;
   };
 
   Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}

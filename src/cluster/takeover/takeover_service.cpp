@@ -59,7 +59,7 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
                   .is_stored_state_copy = file_.is_copy()}),
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier,
-                 options_.has_gateway},
+                 options_.has_gateway, options_.marked_cycle_limit},
                 read_monotonic_clock_ns()),
       lease_(network.get_own_id(), get_quorum_rule(network.get_placement()),
              network.get_placement().failure_timeout_ns),

@@ -22,6 +22,7 @@ class TakeoverService {
     /// The address that this host's gateways were told to listen on, or 0.
     std::uint32_t listen_address = 0;
     bool has_gateway = true;
+    Cycle marked_cycle_limit = 0;
   };
 
   /// `network` outlives the object.

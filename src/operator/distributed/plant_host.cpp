@@ -8,7 +8,6 @@
 #include "cluster/remote/remote_nodes.h"
 #include "cluster/takeover/run_placement.h"
 #include "cluster/takeover/takeover_service.h"
-#include "config/schedule.h"
 #include "core/cpus.h"
 #include "core/diagnostic.h"
 #include "core/disk_watchdog.h"
@@ -68,15 +67,12 @@ class PlantHost {
         takeover_(network_, {.state_path = directory_.get_state_directory() / "agreement.bin",
                              .candidates = candidates_,
                              .identifier = find_plant_identifier(directory_, scenario_.plant.layout),
-                             .get_clock_cycle =
-                                 [&] {
-                                   return std::max(get_clock_cycle(host_.get_scenario().plant.timing),
-                                                   marked_cycle_limit_ + 2 * kWarmUpCycleCount);
-                                 },
+                             .get_clock_cycle = [&] { return get_clock_cycle(host_.get_scenario().plant.timing); },
                              .on_state = std::bind_front(&PlantHost::store_runs, this),
                              .on_lease = share_view_expiry(),
                              .listen_address = host.get_listen_address(),
-                             .has_gateway = host.has_gateway()}),
+                             .has_gateway = host.has_gateway(),
+                             .marked_cycle_limit = marked_cycle_limit_}),
         spools_(directory_, scenario_.plant.layout, placement_, calls_),
         spool_sender_(scenario_.plant.layout, spools_),
         records_(directory_, host.get_scenario().plant, placement_, self_, calls_, spool_sender_),
