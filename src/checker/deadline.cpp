@@ -79,9 +79,8 @@ class DeadlineChecker {
     const bool is_lost = failure.latency_ns == DeliveryFailure::kLost;
     // An outage drops frames and delays none, so it does not explain a message that arrived late.
     // Beyond the premise, no healthy pair may be left to show that the network is too slow.
-    const bool is_unexplained =
-        !is_lost && !pair.delayed.contains(time_ns) && evidence_.beyond_premise.contains(time_ns);
-    if ((pair.unhealthy.contains(time_ns) && !is_unexplained) ||
+    const bool is_late_beyond_premise = !is_lost && evidence_.beyond_premise.contains(time_ns);
+    if ((pair.unhealthy.contains(time_ns) && !is_late_beyond_premise) ||
         (is_lost &&
          pair.loss_rate.add_loss(evidence_.find_nearest_cycle(time_ns),
                                  station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
@@ -112,8 +111,6 @@ class DeadlineChecker {
   struct Pair {
     /// The publish times at which the sender or the receiver is unhealthy.
     IntervalSet unhealthy;
-    /// The publish times at which a fault of either node can delay a message.
-    IntervalSet delayed;
     LossRateTest loss_rate;
     std::string description;
   };
@@ -151,19 +148,10 @@ class DeadlineChecker {
     std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
     if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
     IntervalSet unhealthy;
-    IntervalSet delayed;
-    for (const NodeId node : {sender, receiver}) {
-      const NodeFaults& faults = station_.faults.get_node(node);
-      unhealthy |= evidence_.get_unhealthy(node) - faults.control_unaffected;
-      delayed |= faults.stopped;
-      // The start or end of a timing fault can bring two frames together.
-      for (const auto& [event, interval] : faults.timing_spans) {
-        delayed.add({interval.start_ns, interval.start_ns + 1});
-        if (interval.end_ns < kNever) delayed.add({interval.end_ns, interval.end_ns + 1});
-      }
-    }
+    for (const NodeId node : {sender, receiver})
+      unhealthy |= evidence_.get_unhealthy(node) - station_.faults.get_node(node).control_unaffected;
     entry->second = {unhealthy.widen(deadline_ns_, 0),
-                     delayed.widen(deadline_ns_, kResumeCycleCount * evidence_.cycle_ns),
+
                      LossRateTest(evidence_.find_next_cycle(station_.window.start_ns)),
                      fmt::format("{} from {}", topic, layout.get_node_name(sender))};
     return entry->second;

@@ -106,6 +106,8 @@ def test_request_within_the_band_of_its_mode_may_be_in_flight_at_the_end(mode, v
     ("u01.c*", "?.rack?/up", 'type = "slow", delay_us = 1', "deadline", "outside"),
     ("u01.b[1-7]", "u01.b[1-7]/?", 'type = "babble", traffic_class = "status", rate_mbit_s = 0.01', "deadline",
      "outside"),
+    ("u01.c*", "?.rack?/up", 'type = "slow", delay_us = 1, duration_ms = 10, repeat_count = 100, '
+     'repeat_interval_ms = 10', "deadline", "outside"),
     ("u01.s1", "u01.s1/?", 'type = "disk_fault", mode = "full"', "deadline", "fail"),
     ("u01.b3", "u01.b3/?", 'type = "isolate", from = "archive1"', "freshness", "fail"),
     ("u01.b3", "u01.b3/?", 'type = "clock_error", drift_ppm = 0.1', "freshness", "fail")])
