@@ -238,3 +238,9 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | 366 alarm rows vanished after both gateways' disks were replaced | open | Not reproduced: 48 replacements of both disks in turn on running plants of 2 to 6 units on one host, each after `stale` had cleared and some with a cut, pause or crash of the other gateway, lost no event; several hosts were not tried. |
 | `not_acknowledged` at 8,000 requests/s | open | Not reproduced in 9 `inprocess` runs of 1 to 40 units, some with a dump or crashes; journal/retry-during-eviction-gives-fail.md and journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md fix two causes of that clause under load. |
 | Alarm rows after both gateways' disks are replaced in quick succession | limit | In 150 in-process runs whose observers had restarted, changes were lost only if the second disk was emptied sooner than the copy takes, at about 3,000 changes per second (none of 64 runs with a gap of 700 ms or more); that could explain the 366 rows, whose run was not available. |
+| `is_stalled_` of a remote host may stay set | fixed | By reading, without a test: `udp-blocked-gateway-stays-stale.md`. |
+| `count_copies` keeps a 4 s timeout | fixed | By reading, without a test: `emptied-archives-lose-records-at-takeover.md`. |
+| A stalled link's takeover takes over 15 s | limit | It took 12 to 19 s in 15 trials, because connections time out one after another; `stalled-link-of-simulator-host-causes-no-takeover.md` is corrected. |
+| A host's full-disk error names no file | fixed | `full-disk-error-names-no-file.md`. |
+| A hung record file delays a download | open | Partly fixed; the first download can still wait: `hung-record-file-delays-downloads.md`. |
+| No takeover if the simulator's host is cut only from both gateways' hosts | limit | By reading only: it keeps a majority of three of five, and the loss of two racks is beyond the premise. |
