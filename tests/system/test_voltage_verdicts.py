@@ -234,6 +234,24 @@ def test_noisy_joiner_rejoins_twenty_times_a_second_beside_a_bridge_that_hears_o
              [make_isolation("c2", "s[2-6]"), pause, make_isolation("b1", "c[234]", "in"), *events])
 
 
+@pytest.mark.parametrize("controllers", ["c[124]", pytest.param("c[24]", marks=pytest.mark.xfail(
+    strict=True, reason="journal/joiner-asks-peer-without-budget.md"))])
+def test_noisy_joiner_rejoins_beside_a_controller_that_never_joins(controllers):
+    pause = ('{at_ms = 200, type = "pause", target = "u01.c4", duration_ms = 50, repeat_count = 22, '
+             "repeat_interval_ms = 503}")
+    run_unit(12000, "seed = 1\nplant.sensors_per_unit = 3\nsensor.noise_rms_pu = 0.004",
+             ['{at_ms = 200, type = "clock_error", target = "u01.c2", offset_us = 600}',
+              make_isolation("s2", controllers), pause])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/joiner-and-serving-peer-tie-the-vote.md")
+def test_frequent_joiner_with_one_sensor_does_not_swing_the_field_beside_a_crashed_sensor():
+    pause = ('{at_ms = 200, type = "pause", target = "u01.c4", duration_ms = 3, repeat_count = 776, '
+             "repeat_interval_ms = 25}")
+    run_unit(20000, f"seed = 1\n{NOISY_STABILISER}",
+             ['{at_ms = 50, type = "crash", target = "u01.s4"}', make_isolation("c4", "s[12346]"), pause])
+
+
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():
     run_unit(95000, "regulator = {oel_limit_pu = 1.3, oel_peak_time_s = 6}",
              ['{at_ms = 15000, type = "crash", target = "u01.c*", duration_ms = 20}'], 1)

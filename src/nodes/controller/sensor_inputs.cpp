@@ -160,6 +160,10 @@ void SensorInputs::share_with_joiner(ReplicaInput& input, SelectedMeasurement& s
   input.keeps_own_state = !joiner->hears_all_peers && is_asked_by(input, *joiner);
 
   if (input.driving_peers.size() < 2) {
+    // The other joiner can follow this driver too, and then starts from its state.
+    input.keeps_own_state = std::ranges::any_of(input.joining_peers, [&](const PeerState* peer) {
+      return peer->missing_sensor_mask != 0 && peer->regulator_cycle == input.cycle - 1 && is_asked_by(input, *peer);
+    });
     spend_budget(*joiner, input.cycle, selected);
   } else if (input.cycle < suspension_cycle_ || input.cycle >= suspension_cycle_ + kSuspensionCycles) {
     // The joiner asks only one peer, so the other two outvote this command and state.
