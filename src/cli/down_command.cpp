@@ -8,13 +8,19 @@
 namespace peerex {
 namespace {
 
+void report_abnormal_exit(const PlantDirectory& directory) {
+  fmt::print("It was killed or has failed, so it has no verdict; see {}, or the output of `up --foreground`.\n",
+             directory.get_log_path().string());
+  if (exists(directory.get_host_path()))
+    fmt::print("Other hosts may still run the plant; repeat `peerex down` on one of them.\n");
+}
+
 class DownCommand : public PlantCommand {
   int run_on_plant(const PlantDirectory& directory) override {
     if (directory.has_state() && !directory.is_running()) {
       const PlantState state = directory.read_state();
       fmt::print("The plant in {} has already stopped.\n", directory.get_path().string());
-      if (!state.has_finished)
-        fmt::print("It was killed or has failed, so it has no verdict; see {}.\n", directory.get_log_path().string());
+      if (!state.has_finished) report_abnormal_exit(directory);
       return state.exit_status;
     }
     directory.require_running();
@@ -35,8 +41,11 @@ class DownCommand : public PlantCommand {
     fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
                directory.get_path().string());
     const int exit_status = report ? report->exit_status : directory.read_state().exit_status;
-    if (log.empty())
+    if (!report && !directory.read_state().has_finished) {
+      report_abnormal_exit(directory);
+    } else if (log.empty()) {
       fmt::print("It ended with exit status {}; the output of `up --foreground` has its verdict.\n", exit_status);
+    }
     return exit_status;
   }
 };

@@ -2,12 +2,15 @@
 
 import json
 import os
+import shlex
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from program import run_peerex, wait_until
+from distributed_plant import SHARES, prepare_hosts
+from namespaces import require_namespace
+from program import PROGRAM, run_peerex, wait_until
 from running_plant import SHORT_RECORDS, TIMEOUT_S, start_plant
 
 ONE_UNIT = ["--set", "plant.unit_count=1", "--jobs", 1, *SHORT_RECORDS]
@@ -92,11 +95,7 @@ def test_unreadable_file_affects_only_its_node(monkeypatch, node, pattern, resta
         inode_file.write_text(str(next(Path("plant/nodes", node).glob(pattern)).stat().st_ino))
 
     def check_recovery(plant):
-        def list_subjects():
-            return {alarm["subject"] for alarm in plant.fetch_json("alarms")["log"]
-                    if alarm["alarm"] == "store_damaged"}
-
-        assert wait_until(list_subjects, TIMEOUT_S) == {node}
+        assert wait_until(lambda: list_damaged_nodes(plant), TIMEOUT_S) == {node}
         advance_time(plant, 1000)
         assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.002
         assert len(list(Path("plant/nodes/archive1/records").glob("*.cfg"))) == 6
@@ -128,3 +127,74 @@ def test_down_prints_the_verdict_that_the_log_lacks(failure_flag):
         Path("plant/operator/log").unlink()
         failure_flag.touch()
         assert "Verdict: pass" in plant.run_command("down").stdout
+
+
+@pytest.fixture
+def unprivileged_program(monkeypatch):
+    """Runs the program without CAP_DAC_OVERRIDE, so that file modes also apply to root."""
+    if os.geteuid() != 0:
+        return
+    command = ["unshare", "--user", "--map-user=1000"]
+    require_namespace(command)
+    wrapper = Path("unprivileged_peerex").resolve()
+    wrapper.write_text(f'#!/bin/sh\nexec {shlex.join([*command, str(PROGRAM)])} "$@"\n')
+    wrapper.chmod(0o755)
+    for module in ("program", "distributed_plant"):
+        monkeypatch.setattr(f"{module}.PROGRAM", wrapper)
+
+
+def list_damaged_nodes(plant):
+    return {alarm["subject"] for alarm in plant.fetch_json("alarms")["log"] if alarm["alarm"] == "store_damaged"}
+
+
+def test_unreadable_controller_directory_affects_only_its_node(unprivileged_program):
+    with start_plant(*ONE_UNIT, "--speed", 5) as plant:
+        plant.run_command("setpoint", "u01", 1.002)
+        plant.run_command("down")
+    Path("plant/nodes/u01.c1").chmod(0)
+    with start_plant("--jobs", 1, "--speed", 5) as plant:
+        assert wait_until(lambda: list_damaged_nodes(plant), TIMEOUT_S) == {"u01.c1"}
+        plant.wait_for_time(1000)
+        assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.002
+        plant.run_command("setpoint", "u01", 1.003)
+        advance_time(plant, 1000)
+        assert "Verdict: pass" in plant.run_command("down").stdout
+    Path("plant/nodes/u01.c1").chmod(0o755)
+    with start_plant("--jobs", 1, "--speed", 5) as plant:
+        plant.wait_for_time(1000)
+        assert plant.fetch_json("units/u01/setpoint")["value_pu"] == 1.003
+        assert "Verdict: pass" in plant.run_command("down").stdout
+
+
+def wait_for_setpoint(directory, value_pu):
+    command = [PROGRAM, "setpoint", "u01", str(value_pu), "--directory", directory]
+    wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, TIMEOUT_S)
+
+
+def test_down_on_a_host_with_a_failed_disk_reports_that_the_plant_may_still_run(failure_flag):
+    # failing_writes.c affects only the directory named plant.
+    shares = {"plant" if name == "b" else name: share for name, share in SHARES.items()}
+    with prepare_hosts(shares) as hosts:
+        hosts.failure_timeout_ms = 2000
+        hosts.start_hosts(*shares)
+        wait_for_setpoint("plant", 1.002)
+        failure_flag.touch()
+        output = run_peerex("down", "--directory", "plant", expected_status=3).stdout
+        assert "has no verdict" in output and "Other hosts may still run the plant" in output
+
+
+@pytest.mark.parametrize("node_directory", ["a/nodes/u01.c1", "b/nodes/u01.c2"])
+def test_host_starts_with_an_unreadable_controller_directory(unprivileged_program, node_directory):
+    def run_plant(value_pu):
+        hosts.start_hosts(*SHARES)
+        wait_for_setpoint("b", value_pu)
+        wait_until(lambda: json.loads(run_peerex("status", "--json", "--directory", "b").stdout)["plant_ms"] > 1000)
+        run_peerex("down", "--directory", "b")
+        assert [process.wait(TIMEOUT_S) for process in hosts.processes.values()] == [0] * len(SHARES)
+
+    with prepare_hosts(SHARES) as hosts:
+        hosts.failure_timeout_ms = 5000
+        run_plant(1.002)
+        Path(node_directory).chmod(0)
+        run_plant(1.003)
+        Path(node_directory).chmod(0o755)

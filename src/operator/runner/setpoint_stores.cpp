@@ -11,7 +11,6 @@
 #include "nodes/controller/start_setpoint.h"
 #include "operator/runner/store_migration.h"
 #include "operator/view/plant_json.h"
-#include "storage/unreadable_files.h"
 
 namespace peerex {
 namespace {
@@ -39,13 +38,6 @@ PlantIdentity read_plant_identity(const PlantDirectory& directory) try {
                    get_identity_path(directory).string(), error.what());
 }
 
-/// A store that cannot be read is then missing.
-std::vector<std::byte> read_store_file(const PlantDirectory& directory, const fs::path& path) {
-  std::vector<std::byte> file;
-  std::ignore = read_or_quarantine(directory.get_path(), path, [&] { file = read_optional_file(path); });
-  return file;
-}
-
 /// Returns the header of a store that the controller can use, in any format version, or the reason why it has none.
 tl::expected<StoreHeader, std::string> read_store_header(const PlantDirectory& directory, const fs::path& path,
                                                          const StoreIdentity& identity) {
@@ -53,7 +45,11 @@ tl::expected<StoreHeader, std::string> read_store_header(const PlantDirectory& d
   if (const std::optional<LegacyStore> legacy = decode_legacy_store(file))
     return StoreHeader{.setpoint = legacy->setpoint};
   const std::optional<StoreContent> content = decode_store(file);
-  if (!content) return tl::unexpected<std::string>(exists(path) ? "is damaged" : "is missing");
+  if (!content) {
+    std::error_code error;
+    if (exists(path, error)) return tl::unexpected<std::string>("is damaged");
+    return tl::unexpected<std::string>(error ? "is unreadable" : "is missing");
+  }
   const StoreIdentity& stored = content->header.identity;
   if (identity.accepts_store(stored)) return content->header;
   return tl::unexpected("belongs to " + (stored.unit == identity.unit ? "another plant" : get_unit_name(stored.unit)));

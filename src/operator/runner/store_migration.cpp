@@ -5,6 +5,7 @@
 
 #include "control/regulator.h"
 #include "core/file.h"
+#include "storage/unreadable_files.h"
 
 namespace peerex {
 namespace {
@@ -73,7 +74,7 @@ std::map<fs::path, LegacyStore> read_legacy_stores(const PlantDirectory& directo
   std::map<fs::path, LegacyStore> stores;
   for (int index = 0; index < int{kControllersPerUnit}; ++index) {
     const fs::path path = get_store_path(directory, layout, unit, index);
-    if (const auto store = decode_legacy_store(read_optional_file(path))) stores.emplace(path, *store);
+    if (const auto store = decode_legacy_store(read_store_file(directory, path))) stores.emplace(path, *store);
   }
   return stores;
 }
@@ -129,8 +130,11 @@ fs::path get_store_path(const PlantDirectory& directory, const Layout& layout, U
          kSetpointStorePath;
 }
 
-std::vector<std::byte> read_optional_file(const fs::path& path) {
-  const std::string content = is_regular_file(path) ? read_file(path) : "";
+std::vector<std::byte> read_store_file(const PlantDirectory& directory, const fs::path& path) {
+  std::string content;
+  std::ignore = read_or_quarantine(directory.get_path(), path, [&] {
+    if (is_regular_file(path)) content = read_file(path);
+  });
   const ByteView bytes = std::as_bytes(std::span(content));
   return {bytes.begin(), bytes.end()};
 }

@@ -19,8 +19,9 @@ struct LegacyStore {
 /// Returns the path of a controller's store.
 [[nodiscard]] std::filesystem::path get_store_path(const PlantDirectory& directory, const Layout& layout, UnitId unit,
                                                    int controller_index);
-/// Returns no bytes if the file does not exist.
-[[nodiscard]] std::vector<std::byte> read_optional_file(const std::filesystem::path& path);
+/// Returns no bytes if the file does not exist or is unreadable, in which case read_or_quarantine() applies.
+[[nodiscard]] std::vector<std::byte> read_store_file(const PlantDirectory& directory,
+                                                     const std::filesystem::path& path);
 
 /// Records the full request tables of format version 1 or 2, and returns the ids that have expired from them or from
 /// those of earlier calls. Call it before migrate_stores().
