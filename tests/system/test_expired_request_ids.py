@@ -212,6 +212,38 @@ def test_periodic_undeclared_retry_does_not_replace_a_newer_setpoint_when_its_ga
         assert reason == "request_id_expired"
 
 
+@pytest.mark.parametrize("has_newer_setpoint, has_peer", [(False, True), (False, False), (True, True)])
+def test_late_undeclared_retry_starts_a_unit_only_if_it_still_requires_a_setpoint(has_newer_setpoint, has_peer):
+    with start_plant(*SMALL_PLANT) as plant:
+        def send_attempt():
+            return plant.send_request(SETPOINT_PATH, {"value_pu": 1.002, "request_id": "shift-42"})[1]
+
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.001})[0] == 200
+        plant.wait_for_time(plant.fetch_json("status")["plant_ms"] + 300)
+        plant.inject_fault("crash", "u01.*", "disk=empty")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        first_reply = send_attempt()
+        assert first_reply["result"] == "unknown"
+        plant.wait_for_time(first_reply["plant_ms"] + 1100)
+        plant.run_command("clear")
+        wait_until(lambda: "setpoint_required" in json.dumps(plant.fetch_json("alarms")), TIMEOUT_S)
+        if not has_peer:
+            plant.inject_fault("isolate", "gateway2")
+        plant.wait_for_time(plant.fetch_json("status")["plant_ms"] + 300)
+        if has_newer_setpoint:
+            plant.inject_fault("isolate", "gateway1")
+            wait_until(lambda: plant.fetch_json("status")["units"][1]["stale"], TIMEOUT_S)
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.004}, gateway_index=1)[0] == 200
+            plant.inject_fault("isolate", "gateway1", "duration_ms=500")
+            plant.run_command("clear")
+            while (reason := send_attempt().get("reason")) in ("no_quorum", "timeout"):
+                pass
+            assert reason == "request_id_expired"
+        else:
+            assert any(send_attempt()["result"] == "acknowledged" for _ in range(20))
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == (1.004 if has_newer_setpoint else 1.002)
+
+
 def test_command_applies_the_first_use_of_an_id_that_names_an_older_version():
     with start_plant(*SMALL_PLANT) as plant:
         plant.run_command("setpoint", "u01", 1.001)

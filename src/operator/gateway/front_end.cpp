@@ -30,6 +30,7 @@ constexpr std::chrono::seconds kReplyTimeout{20};
 /// other gateway, where no quorum read shows it.
 constexpr std::chrono::milliseconds kMaxWaitInPause{250};
 constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
+constexpr std::chrono::milliseconds kStatusPollInterval{5};
 
 RetryPolicy get_retry_policy(AttemptKind kind) {
   if (!has_request_id(kind)) return RetryPolicy::kImpossible;
@@ -46,6 +47,33 @@ AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
 
 std::uint64_t get_known_version(const PlantModel& model, UnitId unit) {
   return model.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
+}
+
+/// Returns whether a quorum of the controllers of `unit` raise `setpoint_required`, and current statuses confirm it.
+Awaitable<bool> confirm_setpoint_required(const PlantModel& model, UnitId unit, WallTime deadline) {
+  const auto get_step = [&] { return model.get_view().nodes[model.get_gateway()].uptime_cycles; };
+  const auto is_required = [](const AlarmEvent& event) { return event.change.alarm == Alarm::kSetpointRequired; };
+  const std::int64_t previous_step = get_step();
+  // The step of the first view that follows this call.
+  std::int64_t first_step = previous_step;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (first_step == previous_step) first_step = get_step();
+    std::size_t alarm_count = 0;
+    std::size_t confirmed_count = 0;
+    for (const RoleView<ControllerStatus>& controller : model.get_view().units[unit].controllers) {
+      const NodeView& node = model.get_view().nodes[controller.node];
+      if (!controller.status || controller.status->state == ControllerState::kDriving || node.is_silent() ||
+          std::ranges::none_of(node.alarms, is_required))
+        continue;
+      ++alarm_count;
+      // Without the other gateway, every status of a unit that does not drive is stale, so a new one is awaited.
+      if (!model.is_node_stale(controller.node) || node.age_cycles < get_step() - first_step) ++confirmed_count;
+    }
+    if (confirmed_count >= kQuorumSize) co_return true;
+    if (alarm_count < kQuorumSize) break;
+    co_await sleep_for(kStatusPollInterval);
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -103,7 +131,10 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   bool is_version_unknown = false;
   if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_late_retry(request, start_uptime_ns)) {
-    if (needs_controllers && model_.summarize_unit(unit).is_stale) {
+    bool needs_read = needs_controllers && model_.summarize_unit(unit).is_stale;
+    // A unit that requires a setpoint answers no read, and has no version that the retry could replace.
+    if (needs_read) needs_read = !co_await confirm_setpoint_required(model_, unit, arrival_time + kMaxRequestAge);
+    if (needs_read) {
       const std::optional<Setpoint> setpoint = co_await read_setpoint(unit, arrival_time);
       is_version_unknown = !setpoint || setpoint->version > get_known_version(model_, unit);
     }
