@@ -189,7 +189,7 @@ def test_gateway_recognises_an_undeclared_retry_despite_a_clock_error(target, er
             plant.inject_fault("clock_error", target, error, "duration_ms=600000")
         wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.004}, gateway_index=1)[0] == 200, TIMEOUT_S)
         plant.run_command("clear")
-        end_ms = plant.fetch_json("status", 1)["plant_ms"] + 2500
+        end_ms = plant.fetch_json("status", 1)["plant_ms"] + (2500 if error.startswith("drift_ppm") else 1100)
         wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
         wait_for_staleness(False)
         assert plant.send_request(SETPOINT_PATH, request)[1].get("reason") == "request_id_expired"
