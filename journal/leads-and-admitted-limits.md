@@ -244,3 +244,5 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A host's full-disk error names no file | fixed | `full-disk-error-names-no-file.md`. |
 | A hung record file delays a download | open | Partly fixed; the first download can still wait: `hung-record-file-delays-downloads.md`. |
 | No takeover if the simulator's host is cut only from both gateways' hosts | limit | By reading only: it keeps a majority of three of five, and the loss of two racks is beyond the premise. |
+| `twin_deviation` fails with one isolated bridge in a 700 ms grid fault | limit | The distance is real: at 0.3 pu it is 0.84%, 0.27% and 0.11% (`pass`) with 2, 4 and 8 bridges, so it follows the bridge's share; whether the controllers could reduce it was not tried. |
+| `twin_deviation` fails with a gain of 0.99 in one sensor at noise 0.01 | limit | The distance is real, and the same without the joiner (0.25% to 0.29% with six sensors, up to 0.58% with three): an error as small as the noise biases the median. |

@@ -20,11 +20,27 @@ IntervalSet find_quorum_outages(const UnitEvidence& evidence, NodeId gateway) {
   return find_overlaps(outages, 2);
 }
 
+/// Returns false if the run began on new disks, or if each store at its end is too small for a full table.
+bool may_inherit_full_table(const UnitEvidence& evidence) try {
+  constexpr std::uint64_t kRecordBytes = 64;
+  const StoredRun& run = evidence.station.run;
+  const auto may_be_full = [&](NodeId node) {
+    const std::filesystem::path directory = std::filesystem::path("nodes") / evidence.get_node_name(node);
+    const std::optional<RunFile> store = run.open_node_file(directory / "setpoint.store");
+    return !store || run.has_later_changes(directory) || store->get_size() >= kRememberedRequestCount * kRecordBytes;
+  };
+  return evidence.station.plant.has_used_disks &&
+         std::ranges::any_of(evidence.get_nodes(NodeRole::kController), may_be_full);
+} catch (const std::system_error&) {
+  // An unreadable store must not cost the verdict.
+  return true;
+}
+
 }  // namespace
 
 BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
   const std::vector<RequestAttempt>& attempts = evidence.station.attempts[evidence.unit];
-  if (attempts.size() < kRememberedRequestCount && !evidence.station.plant.has_used_disks) return;
+  if (attempts.empty() || (attempts.size() < kRememberedRequestCount && !may_inherit_full_table(evidence))) return;
   std::map<NodeId, IntervalSet> quorum_outages;
   std::map<std::pair<std::uint64_t, std::uint64_t>, TimeInterval> intervals_by_key_and_version;
   for (const RequestAttempt& attempt : attempts) {

@@ -390,3 +390,7 @@ def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
                "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000")
     rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
     assert int(rows[0]["version"]) < 1000 < int(rows[-1]["version"])
+    # Tables that were never full excuse nothing.
+    for path in Path("second/nodes").glob("*/setpoint.store"):
+        os.truncate(path, 16_384)
+    assert "to a retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
