@@ -121,8 +121,10 @@ bool PlantMonitor::is_setpoint_uncertain(const PlantView& view, UnitId unit) con
   const UnitView& unit_view = view.units[unit];
   const ControllerStatus status = unit_view.summary.status.value_or(ControllerStatus{});
   if (status.setpoint.version < driven_versions_[unit].version) return true;
-  // One controller can lack an acknowledged setpoint, and then does not drive.
-  const auto is_current = [&](const auto& controller) { return !view.nodes[controller.node].is_stale(); };
+  // One controller can lack an acknowledged setpoint, and then does not drive. One without any confirms nothing.
+  const auto is_current = [&](const auto& controller) {
+    return !view.nodes[controller.node].is_stale() && has_setpoint(controller);
+  };
   return status.state != ControllerState::kDriving && std::ranges::count_if(unit_view.controllers, is_current) < 2;
 }
 

@@ -22,6 +22,10 @@ std::vector<RoleView<Status>> build_role_views(const Layout& layout, NodeRole ro
 
 }  // namespace
 
+bool has_setpoint(const RoleView<ControllerStatus>& controller) {
+  return controller.status && controller.status->setpoint != Setpoint{};
+}
+
 RoleView<ControllerStatus> summarize_controllers(std::span<const RoleView<ControllerStatus>> controllers,
                                                  const std::function<bool(NodeId)>& is_stale,
                                                  std::span<const NodeView> nodes) {
@@ -45,7 +49,7 @@ RoleView<ControllerStatus> summarize_controllers(std::span<const RoleView<Contro
                       -nodes[controller.node].age_cycles.value_or(0));
   });
   for (const Controller& controller : candidates) {
-    if (controller.status->setpoint.version > summary.status->setpoint.version)
+    if (!has_setpoint(summary) || controller.status->setpoint.version > summary.status->setpoint.version)
       summary.status->setpoint = controller.status->setpoint;
   }
   return summary;

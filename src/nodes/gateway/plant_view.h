@@ -84,4 +84,7 @@ struct ReceivedStatus {
 /// `statuses` is indexed by NodeId. O(node count).
 [[nodiscard]] PlantView build_plant_view(const Layout& layout, std::span<const ReceivedStatus> statuses);
 
+/// A controller that lost its store reports a default Setpoint, whose voltage of 0 pu is valid in no plant.
+[[nodiscard]] bool has_setpoint(const RoleView<ControllerStatus>& controller);
+
 }  // namespace peerex

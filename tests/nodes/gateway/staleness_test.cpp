@@ -96,6 +96,30 @@ TEST(Staleness, OnlyRunningControllerThatMissedAWriteLeavesTheUnitStale) {
   }
 }
 
+TEST(Staleness, ControllerWithoutASetpointDoesNotMakeTheUnitCurrent) {
+  // c4 either has no setpoint or has missed the write.
+  for (const std::string_view controller_fault :
+       {R"({at_ms = 200, type = "crash", target = "u01.c4", duration_ms = 50, disk = "empty"})",
+        R"({at_ms = 10, type = "crash", target = "u01.c4", duration_ms = 240})"}) {
+    const std::string events = fmt::format("{}{}{}", kWrite, R"(
+        {at_ms = 200, type = "crash", target = "u01.c[12]"},
+        {at_ms = 200, type = "crash", target = "u01.c3", duration_ms = 50, disk = "empty"},
+        {at_ms = 300, type = "crash", target = "gateway1", duration_ms = 10},)",
+                                           controller_fault);
+    EXPECT_GT(count_current_steps(100, 800, events, has_written_setpoint), 90);
+  }
+}
+
+TEST(Staleness, ControllerWithoutASetpointDoesNotHideTheInitialSetpoint) {
+  constexpr std::string_view kEvents = R"(
+      {at_ms = 200, type = "crash", target = "u01.s*"},
+      {at_ms = 200, type = "crash", target = "u01.c4"},
+      {at_ms = 200, type = "crash", target = "u01.c[23]", duration_ms = 50},
+      {at_ms = 200, type = "crash", target = "u01.c1", duration_ms = 50, disk = "empty"})";
+  const auto has_initial_setpoint = [](const UnitSummary& summary) { return summary.status->setpoint.value_pu == 1; };
+  EXPECT_GT(count_current_steps(500, 800, kEvents, has_initial_setpoint), 290);
+}
+
 TEST(Staleness, SlowControllerDoesNotSupplyTheUnitsValues) {
   constexpr std::string_view kEvents = R"(
       {at_ms = 10, type = "slow", target = "u01.c1", delay_us = 600000},
