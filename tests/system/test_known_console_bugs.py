@@ -2,10 +2,17 @@
 
 from pathlib import Path
 
+import pytest
+
 from browser import open_console
 from program import wait_until
 from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 from test_console_pages import make_port_options, wait_for_refresh
+
+
+def wait_for_download(file_name, expected_bytes):
+    """Waits until the downloaded file `file_name` contains `expected_bytes`."""
+    wait_until(lambda: Path(file_name).exists() and expected_bytes in Path(file_name).read_bytes())
 
 
 def test_cancelling_a_fault_of_an_earlier_run_ends_no_other_fault():
@@ -41,6 +48,46 @@ def test_record_without_an_intact_copy_is_listed_as_lost():
             path.write_bytes(bytes(path.stat().st_size))
         assert plant.run_curl(f"records/{record['name']}.dat", "--output", "record.dat")[0] != 200
         wait_until(lambda: any(f"{record['node']}\tLost" in row for row in console.read_texts("tbody tr")))
+
+
+@pytest.mark.parametrize("route, loaded_text", [("records", "Download"), ("waveform/{name}", "Efd")])
+def test_failed_download_shows_its_error_in_the_console(route, loaded_text):
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("trigger_record", "u01")
+        name = plant.wait_for_records("u01", 6)[0]["name"]
+        console.open_page(route.format(name=name))
+        console.wait_for_text("main", loaded_text)
+        wait_for_refresh(console)
+        link = console.find_element(f'a[href$="{name}.dat"]')
+        # A missing file gets the same response as a damaged one, whose link the scrubber can remove at any time.
+        console.driver.execute_script("""
+            const [link] = arguments, url = link.href;
+            link.href = new URL("missing.dat", url);
+            link.click();
+            link.href = url;""", link)
+        console.wait_for_text("header", f"The download of {name}.dat failed", "intact copy")
+        assert list(Path().glob("*.dat")) == []
+
+        link.click()
+        assert plant.run_curl(f"records/{name}.dat", "--output", "expected.dat")[0] == 200
+        wait_for_download(f"{name}.dat", Path("expected.dat").read_bytes())
+        assert console.read_texts("#download-error") == [""]
+
+
+def test_alarm_download_uses_the_other_gateway_and_reports_a_stopped_plant():
+    with start_plant(*SMALL_PLANT, *make_port_options()) as plant, open_console(plant.get_url("/#/alarms")) as console:
+        console.wait_for_text("#connection", "gateway1")
+        plant.inject_fault("crash", "gateway1")
+        link = console.find_element(f'a[href="{plant.get_url("/api/v1/alarms/events", 1)}"]')
+        console.wait_for_text("tr", "gateway1", "Raised")
+        link.click()
+        wait_for_download("alarms.csv", b"gateway1")
+        plant.run_command("down")
+        console.wait_for_text("#banner", "No gateway answers")
+        link.click()
+        console.wait_for_text("header", "The download of alarms.csv failed", "did not answer")
+        console.open_page("overview")
+        wait_until(lambda: console.read_texts("#download-error") == [""])
 
 
 def test_records_of_erased_archives_are_listed_as_lost():

@@ -5,6 +5,7 @@ import { fetchJson, fetchStatus, getSelectedOrigin, NotFoundError, storeToken } 
 import { destroyCharts } from "./chart.js";
 import { createConnectionReadings, createFailoverNotices } from "./connection.js";
 import { createBlock, createElement, patchChildren } from "./dom.js";
+import { handleDownloadClick } from "./download.js";
 import { createFaultsPage } from "./faults_page.js";
 import { formatName } from "./format.js";
 import { createNetworkPage } from "./network_page.js";
@@ -109,6 +110,7 @@ async function refreshPage(page) {
 async function showPage(page) {
   destroyCharts();
   showPageError("");
+  getElement("download-error").replaceChildren();
   currentPage = page;
   getElement("page").replaceChildren(...page.elements);
   while (page === currentPage) {
@@ -133,5 +135,6 @@ function showRoute() {
   showPage(route?.createPage(argument) ?? createNotFoundPage(`There is no page "${name}".`));
 }
 
+getElement("page").addEventListener("click", (event) => handleDownloadClick(event, getElement("download-error")));
 addEventListener("hashchange", showRoute);
 showRoute();

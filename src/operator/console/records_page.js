@@ -27,13 +27,11 @@ const LOSS_REASONS = {
 
 /** @param {string} recordName @param {string} className */
 export function createDownloadLinks(recordName, className = "") {
-  return ["cfg", "dat"].map((extension) =>
-    createElement(
-      "a",
-      { class: className, href: getApiUrl(`records/${recordName}.${extension}`) },
-      `Download .${extension}`,
-    ),
-  );
+  return ["cfg", "dat"].map((extension) => {
+    const fileName = `${recordName}.${extension}`;
+    const attributes = { class: className, href: getApiUrl(`records/${fileName}`), download: fileName };
+    return createElement("a", attributes, `Download .${extension}`);
+  });
 }
 
 /** @param {import("./types").RecordSummary} record */
