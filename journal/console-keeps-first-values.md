@@ -9,5 +9,5 @@ lists of units did not follow another client or a restart.
 
 **Cost.** None.
 
-**Test:** `test_confirmation_follows_a_setpoint_of_another_client` and
+**Test:** `test_confirmation_follows_a_setpoint_of_another_client`, `test_allowed_range_follows_a_restart_with_other_limits` and
 `test_unit_list_follows_a_restart_with_more_units` in `tests/system/test_console_pages.py`.

@@ -15,7 +15,7 @@ Those that the model found are in `setpoint-fence.md`.
 | A restarted bridge fired a wrong controller's command. | It had discovered that controller two cycles before the others. | For 10 cycles the first firing needs three commands. | `AfterBootFiresOnOneControllerOnlyOnceDiscoveryIsOver`, in `tests/nodes/bridge` |
 | A bridge paused between choosing and firing later held the command that it had never fired. | The node could not know that its firing was cancelled. | The step input carries the gate timer's status, and the bridge withdraws that selection. | `HoldAfterAPauseRepeatsTheLastCommandThatWasFired` |
 | A controller that no observer had heard since its own boot was declared dead after 1,000 cycles. | Undiscovered nodes had a separate, long lease. | One lease, from the observer's boot. That alone made a mute observer declare the sensors whose frames it could not match, so those frames now renew it. | `NodeThatNeverAnnouncedIsDeclaredDead` |
-| Requests a and b were acknowledged as versions 192 and 194, and a then replaced b as 225. | See `concurrent-attempts.md`. | A contended write takes effect only from three tables. | `ConcurrentAttemptOnAnUnheardControllerDoesNotReplaceANewerRequest` |
+| Requests a and b were acknowledged as versions 192 and 194, and a then replaced b as 225. | See `concurrent-attempts.md`. | A contended write takes effect only from three tables. | `ConcurrentAttemptOnAnUnheardControllerGetsNoSecondVersion` |
 | A controller drove after a pause of two cycles that a clock step hid. | The test for a backlog needed three queued cycles. | Two suffice. | `clock_step_hides_a_short_pause` |
 | In power-factor mode, the voltage was 14% low 15 s after a restart. | The initial voltage reference came from a sample inside a grid fault. | It is 1 pu in a fault, and otherwise within the setpoint's limits. | `power_factor_restart_in_a_grid_fault` |
 

@@ -16,4 +16,6 @@ at start. `test_erased_records_are_listed_as_lost_after_a_kill_at_the_loss_of_th
 `test_records_of_a_removed_unit_end_lost_if_they_are_pending_or_erased` failed before that.
 
 **Test.** `tests/system/test_record_integrity.py`: `test_only_the_records_that_no_archive_has_after_a_lost_disk_are_listed_as_lost`, which
-failed without the fix.
+failed without the fix. In a browser, `test_records_of_erased_archives_are_listed_as_lost` in `tests/system/test_known_console_bugs.py` covers the
+wipe, and `test_record_without_an_intact_copy_is_listed_as_lost` a record with both copies damaged (see `damaged-record-is-never-repaired.md`
+and `failed-download-replaces-console.md`).

@@ -21,8 +21,8 @@ a healthy host, so both threads are now permanent. No test in the project covers
 
 ## Cost
 
-One sync per second on each host. A host whose disk recovers after the timeout must be started again. `peerex host` has
-no watchdog.
+One sync per second on each host. A host whose disk recovers after the timeout must be started again. For the
+watchdog of `peerex host`, see `hung-disk-stops-host-run.md`.
 
 ## Test
 

@@ -108,6 +108,15 @@ def test_unit_list_follows_a_restart_with_more_units():
             assert console.read_texts("main option") == ["u01", "u02", "u03"]
 
 
+def test_allowed_range_follows_a_restart_with_other_limits():
+    options = [*SMALL_PLANT, *make_port_options()]
+    with start_plant(*options) as first_plant, open_console(first_plant.get_url("/#/unit/u01")) as console:
+        console.wait_for_text("form", "Allowed: 0.9 to 1.1")
+        first_plant.run_command("down")
+        with start_plant(*options, "--set", "regulator.setpoint_max_pu=1.05"):
+            console.wait_for_text("form", "Allowed: 0.9 to 1.05")
+
+
 def test_setpoint_for_a_stopped_plant_names_the_cause():
     with start_plant(*SMALL_PLANT, *make_port_options()) as plant, open_console(plant.console_url) as console:
         console.open_page("unit/u01")
