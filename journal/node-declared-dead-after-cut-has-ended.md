@@ -19,3 +19,5 @@
 - **No fix removes the window.** Until a frame sent after the cut arrives, an observer receives exactly what it would if the node were dead. It must declare a
   dead node at some time T, within 20 cycles for a controller, so it also does for a cut that ends less than one transit before T. This covers the first
   3 ms. The rest, up to one round trip, can be shortened as above.
+- **The 3 ms come from the default `timing.background_poll_us`,** 1,875, and not from the network. A second reader saw no late declaration in 74 cuts each
+  at 350 and at 100.

@@ -14,7 +14,7 @@
   with its paths of the shortest lease, so the links behind it were named.
 - **Fix.** A further link needs a down path, of any lease, that crosses no named link. A link is judged by the shortest lease among its reachable paths.
 - **Failed attempt.** Rejecting a link only if such a path is up named eight bridges' links, which had none. That rule remains for the root switch's
-  links, because the last link of a failed switch has none either.
+  links, because [the last link of a failed switch](failed-unit-switch-uplink-is-not-named.md) has none either.
 - **Result,** with [the fix for retained alarms](healthy-link-named-after-trunk-repair.md). In 1,000 random runs with up to three link failures and two
   groups of stopped nodes, 5 healthy links are named instead of 66, and 1,546 failed ones instead of 1,544. Six are named later, by up to 161 cycles.
 - **Still open.** The four runs with those 5 have three link failures and a stopped controller. A failed link explains no path until it is named.

@@ -96,3 +96,49 @@ def test_healthy_link_is_not_named_while_two_further_failures_are_unnamed():
                  { at_ms = 436, type = "link_down", target = "b.hall/up" }]""")
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
     assert "b.rack2/up,link_down" not in run_peerex("export", "run", "alarms").stdout
+
+
+def test_uplink_of_a_failed_unit_switch_is_named_after_its_node_links():
+    scenario = write_scenario("""duration_ms = 900
+        plant.unit_count = 2
+        network.topology = "unit-cells"
+        event = [{ at_ms = 256, type = "switch_reboot", target = "a.u02" }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    alarms = run_peerex("export", "run", "alarms").stdout
+    assert "a.u02/up,link_down,1" in alarms
+    assert "a.u01/up,link_down" not in alarms
+
+
+@pytest.mark.parametrize("link, node", [("a.u02/up", "u02.c1"), ("u02.b1/a", "u02.c1"), ("u02.c2/a", "u02.c1"),
+                                        ("archive1/a", "archive1")])
+def test_link_is_named_once_although_a_node_restarts(link, node):
+    scenario = write_scenario(f"""duration_ms = 1300
+        plant.unit_count = 3
+        event = [{{ at_ms = 100, type = "link_down", target = "{link}", duration_ms = 900 }},
+                 {{ at_ms = 581, type = "crash", target = "{node}", duration_ms = 141 }}]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    alarms = run_peerex("export", "run", "alarms").stdout
+    assert alarms.count(f"gateway1,{link},link_down,1") == 1
+    assert alarms.count(f"gateway1,{link},link_down,0") == 1
+
+
+def test_rack_uplink_is_not_named_for_the_link_of_its_only_running_controller():
+    scenario = write_scenario("""duration_ms = 700
+        plant.unit_count = 2
+        event = [{ at_ms = 43, type = "link_down", target = "u01.c1/a", direction = "in" },
+                 { at_ms = 392, type = "pause", target = "u02.c1", duration_ms = 276 }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    alarms = run_peerex("export", "run", "alarms").stdout
+    assert "u01.c1/a,link_down,1" in alarms
+    assert "a.rack1/up,link_down" not in alarms
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/link-down-clears-at-a-repair-on-the-other-lan.md")
+def test_link_stays_named_through_a_repair_on_the_other_lan():
+    scenario = write_scenario("""duration_ms = 900
+        plant.unit_count = 2
+        event = [{ at_ms = 21, type = "link_down", target = "u01.c2/a", duration_ms = 528 },
+                 { at_ms = 137, type = "link_down", target = "b.u01/up" }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "b.u01/up,link_down,0" not in run_peerex("export", "run", "alarms").stdout

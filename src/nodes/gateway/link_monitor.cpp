@@ -9,6 +9,9 @@ constexpr StepIndex kRootLinkDelayCycles = 20;
 constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
+/// After a node's return, its path alarms are raised within the longest lease, and then have to arrive.
+constexpr StepIndex kSettlingCycles =
+    get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles + kInnerLinkDelayCycles;
 
 /// Returns an observer's node_dead alarms, and its path_down alarms about other subjects. One about a dead subject is
 /// only waiting to clear.
@@ -83,6 +86,7 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
   paths_.erase(duplicates.begin(), duplicates.end());
   for (int observer = 0; observer < plant_.layout.get_node_count(); ++observer)
     observer_paths_.emplace_back(std::ranges::equal_range(paths_, observer, {}, &Path::observer));
+  settling_end_steps_.resize(plant_.layout.get_node_count());
   shortest_leases_cycles_.resize(plant_.layout.get_node_count(), kInfiniteCycles);
   for (const Path& path : paths_)
     shortest_leases_cycles_[path.subject] = std::min(shortest_leases_cycles_[path.subject], path.lease_cycles);
@@ -111,8 +115,10 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
     const std::vector<bool> is_supported = find_supported_nodes(collector, is_silent);
     const std::vector<bool> is_unreachable =
         find_unreachable_nodes(collector, is_silent, find_live_nodes(collector, is_silent, is_supported));
+    const std::vector<bool> is_unsettled = update_unsettled_nodes(is_unreachable, step);
     for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
       update_retained_alarms(lan, collector, is_unreachable, step);
+      confirm_named_links(lan, collector, is_unsettled, step);
       count_paths(lan, collector, is_unreachable, step);
       mark_failed_ports(lan);
       discard_new_failures(lan, collector, is_unreachable);
@@ -177,6 +183,35 @@ void LinkMonitor::update_retained_alarms(LanId lan, const AlarmCollector& collec
       retained.outdated_end_step = step + get_alarm_delays(Alarm::kPathDown).clear_cycles;
       recount_steps_.push_back(retained.outdated_end_step);
     }
+  }
+}
+
+std::vector<bool> LinkMonitor::update_unsettled_nodes(const std::vector<bool>& is_unreachable, StepIndex step) {
+  std::vector<bool> is_unsettled(is_unreachable.size());
+  for (std::size_t node = 0; node < is_unreachable.size(); ++node) {
+    StepIndex& end_step = settling_end_steps_[node];
+    if (is_unreachable[node]) {
+      end_step = kNoStep;
+    } else if (end_step == kNoStep) {
+      end_step = step + kSettlingCycles;
+      if (recount_steps_.empty() || recount_steps_.back() != end_step) recount_steps_.push_back(end_step);
+    }
+    is_unsettled[node] = step < end_step;
+  }
+  return is_unsettled;
+}
+
+void LinkMonitor::confirm_named_links(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unsettled,
+                                      StepIndex step) {
+  if (std::ranges::any_of(links_[lan], &Link::is_named)) {
+    count_paths(lan, collector, is_unsettled, step);
+    mark_failed_ports(lan);
+  }
+  for (std::size_t device = 0; device < links_[lan].size(); ++device) {
+    Link& link = links_[lan][device];
+    const bool has_unsettled_node = device < is_unsettled.size() && is_unsettled[device];
+    link.is_confirmed =
+        link.is_named && (has_unsettled_node || std::ranges::any_of(link.ports, &PortCount::has_failed));
   }
 }
 
@@ -251,16 +286,35 @@ void LinkMonitor::count_independent_paths(LanId lan, const AlarmCollector& colle
   });
 }
 
+void LinkMonitor::mark_late_detected_ports(LanId lan) {
+  for (Link& link : links_[lan]) {
+    for (PortCount& port : link.ports) port.is_detected_late = false;
+  }
+  for (const Link& link : links_[lan]) {
+    if (!link.is_named || link.parent == kNoDevice) continue;
+    for (std::size_t direction = 0; direction < link.ports.size(); ++direction) {
+      PortCount& uplink_port = links_[lan][link.parent].ports[direction];
+      uplink_port.is_detected_late |= link.ports[direction].lease_cycles < uplink_port.lease_cycles;
+    }
+  }
+}
+
 void LinkMonitor::discard_new_failures(LanId lan, const AlarmCollector& collector,
                                        const std::vector<bool>& is_unreachable) {
   const bool has_named_link = std::ranges::any_of(links_[lan], &Link::is_named);
-  if (has_named_link) count_independent_paths(lan, collector, is_unreachable);
+  const bool has_named_root_link =
+      std::ranges::any_of(links_[lan], [](const Link& link) { return link.is_named && link.depth == 1; });
+  if (has_named_link) {
+    count_independent_paths(lan, collector, is_unreachable);
+    mark_late_detected_ports(lan);
+  }
   for (Link& link : links_[lan]) {
     if (link.failure_step != kNoStep) continue;
     for (PortCount& port : link.ports) {
-      // The last link of a failed root switch has no independent path.
+      // The last link of a failed switch has no independent path.
+      const bool can_be_last_link = (link.depth == 1 && has_named_root_link) || port.is_detected_late;
       const bool is_explained =
-          has_named_link && port.independent_down_count == 0 && (port.independent_count > 0 || link.depth > 1);
+          has_named_link && port.independent_down_count == 0 && (port.independent_count > 0 || !can_be_last_link);
       if (is_explained || port.outdated_count == port.down_count) port.has_failed = false;
     }
   }
@@ -280,7 +334,7 @@ std::vector<bool> LinkMonitor::find_failed_links(LanId lan, const std::vector<bo
   std::vector<bool> has_failed(devices.size());
   for (std::size_t device = 0; device < devices.size(); ++device) {
     const Link& link = links_[lan][device];
-    has_failed[device] = std::ranges::any_of(link.ports, &PortCount::has_failed) ||
+    has_failed[device] = link.is_confirmed || std::ranges::any_of(link.ports, &PortCount::has_failed) ||
                          (link.has_switch_behind && !is_heard[device] && hears_other_node);
   }
   return has_failed;

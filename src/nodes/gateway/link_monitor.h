@@ -44,6 +44,8 @@ class LinkMonitor {
     /// The paths of any lease that cross no failed port of a named link, and those of them that are down.
     int independent_count = 0;
     int independent_down_count = 0;
+    /// A named link directly behind it has a shorter lease, so a failure of their switch shows there first.
+    bool is_detected_late = false;
   };
   struct Link {
     /// Towards the root, and from it.
@@ -59,6 +61,8 @@ class LinkMonitor {
     /// Before this step, the absence of path alarms does not show that the link works.
     StepIndex evidence_step = 0;
     bool is_named = false;
+    /// It is named, and its own node is unsettled or the paths between settled nodes still show its failure.
+    bool is_confirmed = false;
   };
   /// An observer's path alarms on one LAN from before it became unreachable. A paused observer cannot clear them.
   struct RetainedAlarms {
@@ -80,6 +84,11 @@ class LinkMonitor {
   [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
   void update_retained_alarms(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable,
                               StepIndex step);
+  /// Returns the nodes that are unreachable, or have returned so recently that their path alarms can be missing.
+  [[nodiscard]] std::vector<bool> update_unsettled_nodes(const std::vector<bool>& is_unreachable, StepIndex step);
+  /// Sets Link::is_confirmed. Overwrites each PortCount, so call it before count_paths().
+  void confirm_named_links(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unsettled,
+                           StepIndex step);
   /// Calls visit(path, is_dead) for each path that is down on `lan`, or whose observer has declared its subject dead.
   template <typename Visitor>
   void visit_alarmed_paths(LanId lan, const AlarmCollector& collector, Visitor visit) const;
@@ -88,6 +97,7 @@ class LinkMonitor {
   void count_reachable_paths(LanId lan, const std::vector<bool>& is_unreachable);
   void mark_failed_ports(LanId lan);
   void count_independent_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
+  void mark_late_detected_ports(LanId lan);
   /// Unmarks a port of a link that is not yet failing if all its alarms can be outdated, or if none of its
   /// independent paths is down.
   void discard_new_failures(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
@@ -107,7 +117,9 @@ class LinkMonitor {
   std::array<std::vector<Link>, kLanCount> links_;
   /// Indexed by LanId and NodeId.
   std::array<std::vector<RetainedAlarms>, kLanCount> retained_alarms_;
-  /// The future values of RetainedAlarms::outdated_end_step, in ascending order.
+  /// Indexed by NodeId; kNoStep while the node is unreachable.
+  std::vector<StepIndex> settling_end_steps_;
+  /// The future values of RetainedAlarms::outdated_end_step and of `settling_end_steps_`.
   std::deque<StepIndex> recount_steps_;
   std::uint64_t counted_revision_ = 0;
   std::vector<bool> counted_silence_;
