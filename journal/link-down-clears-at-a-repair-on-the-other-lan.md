@@ -1,8 +1,8 @@
 # `link_down` clears for 90 ms when a link of the other LAN is repaired
 
-- **Found by** a model that tested [the fix for restarts](link-down-clears-when-a-controller-restarts.md). The previous release has it too.
+- **Found by** a model that tested [the fix for restarts](link-down-clears-when-a-controller-restarts.md). The previous release names the second link only after the repair.
 - **Symptom.** With `u01.c2/a` and `b.u01/up` down, the first one's repair clears the second one's alarm, which is then raised again.
-- **Cause.** Presumed: the controller and its sensors had declared each other dead but stayed reachable. Their paths count as working between the end of
+- **Cause.** The controller and its unit had declared each other dead but stayed reachable. Their paths count as working between the end of
   `node_dead` and the new `path_down`.
 - **Still open.** No fix was tried. The wait after a node's return would have to apply to single paths too.
 - **Test.** `test_link_stays_named_through_a_repair_on_the_other_lan` is expected to fail.

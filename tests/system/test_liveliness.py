@@ -141,4 +141,6 @@ def test_link_stays_named_through_a_repair_on_the_other_lan():
         event = [{ at_ms = 21, type = "link_down", target = "u01.c2/a", duration_ms = 528 },
                  { at_ms = 137, type = "link_down", target = "b.u01/up" }]""")
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
-    assert "b.u01/up,link_down,0" not in run_peerex("export", "run", "alarms").stdout
+    alarms = run_peerex("export", "run", "alarms").stdout
+    assert "b.u01/up,link_down,1" in alarms.partition("u01.c2/a,link_down,0")[0]
+    assert "b.u01/up,link_down,0" not in alarms
