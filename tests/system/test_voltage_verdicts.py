@@ -244,12 +244,13 @@ def test_noisy_joiner_rejoins_beside_a_controller_that_never_joins(controllers):
               make_isolation("s2", controllers), pause])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/joiner-and-serving-peer-tie-the-vote.md")
-def test_frequent_joiner_with_one_sensor_does_not_swing_the_field_beside_a_crashed_sensor():
+@pytest.mark.parametrize("events", [[], pytest.param([make_isolation("c4", "c1")], marks=pytest.mark.xfail(
+    strict=True, reason="journal/joiner-and-serving-peer-tie-the-vote.md"))])
+def test_frequent_joiner_with_one_sensor_does_not_swing_the_field_beside_a_crashed_sensor(events):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c4", duration_ms = 3, repeat_count = 776, '
              "repeat_interval_ms = 25}")
     run_unit(20000, f"seed = 1\n{NOISY_STABILISER}",
-             ['{at_ms = 50, type = "crash", target = "u01.s4"}', make_isolation("c4", "s[12346]"), pause])
+             ['{at_ms = 50, type = "crash", target = "u01.s4"}', make_isolation("c4", "s[12346]"), pause, *events])
 
 
 def test_heat_that_a_restart_of_all_controllers_lost_does_not_fail_the_twin_much_later():

@@ -19,6 +19,8 @@ using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 constexpr unsigned kAllControllersMask = (1U << kControllersPerUnit) - 1;
 /// Delays a rejoin by at most 3 of its 10 cycles.
 constexpr Cycle kWriteGapIntervalCycles = 4;
+/// For this long after a new setpoint version, a joiner expects another.
+constexpr Cycle kWriteStreamTimeoutCycles = 64;
 
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
   StateList states;
@@ -161,6 +163,7 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 void Replica::update_write_gap(const ReplicaInput& input) {
   const std::uint64_t version = get_setpoint().version;
   const bool has_new_version = std::exchange(recent_versions_[cycle_ % 2 != 0 ? 1 : 0], version) != version;
+  if (has_new_version) version_change_cycle_ = cycle_;
   // An absent peer can be a joiner that this controller does not hear.
   const bool is_any_absent = !state_.is_driving() || input.driving_peers.size() + 1 < kControllersPerUnit;
   is_write_gap_ = has_new_version && is_any_absent && cycle_ % kWriteGapIntervalCycles == 0;
@@ -248,12 +251,26 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.sample_count = input.sample_count;
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
   state_.missing_sensor_mask = input.missing_sensor_mask;
-  state_.reference_index = input.reference_index;
+  state_.reference_index = can_withdraw_request(input) ? get_controller_index(input.own_mask) : input.reference_index;
   state_.has_sensor_probation = input.has_sensor_probation;
   state_.hears_all_peers =
       input.driving_peers.size() + (state_.is_driving() ? input.joining_peers.size() : 0) + 1 == kControllersPerUnit;
   state_.regulator_cycle = cycle_;
   return output;
+}
+
+bool Replica::can_withdraw_request(const ReplicaInput& input) const {
+  if (input.serving_peer == nullptr || state_.is_driving()) return false;
+  // If the joiner does not drive after all, it needs the time for another attempt, and a next peer that hears it.
+  if (cycle_ > joining_->resume_cycle + kShadowMatchCycles ||
+      std::ranges::count_if(input.driving_peers, &PeerState::hears_all_peers) + 1 < int{kControllersPerUnit})
+    return false;
+  const Shadow& shadow = *joining_->shadow;
+  // Unequal states come from different sensors, and have matched only by chance.
+  if (!shadow.previous_result || shadow.previous_result->state != input.serving_peer->regulator) return false;
+  // A write can postpone the rejoin, and a cycle without the peer's service would then reset match_count.
+  return shadow.match_count == kShadowMatchCycles - 1 && shadow.setpoint.version == shadow.previous_version &&
+         cycle_ > version_change_cycle_ + kWriteStreamTimeoutCycles;
 }
 
 void Replica::stop_driving() {

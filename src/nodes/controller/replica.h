@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <memory>
 
 #include "config/layout.h"
@@ -44,6 +45,10 @@ struct ReplicaInput {
   /// The step interval shows a pause, although a clock step may have left no gap in `cycle`.
   bool was_paused = false;
 };
+
+[[nodiscard]] constexpr std::uint8_t get_controller_index(std::uint8_t own_mask) {
+  return static_cast<std::uint8_t>(std::countr_zero(own_mask));
+}
 
 /// Returns the peer that a joiner follows where the peers differ: one that hears the most sensors, whose measurement it
 /// is most likely to share. Of three such peers, it excludes the sensors that the majority does. Requires a peer.
@@ -158,6 +163,9 @@ class Replica {
   void raise_missed_version(std::uint64_t version) { state_.missed_version = std::max(state_.missed_version, version); }
   void merge_absences(const ReplicaInput& input);
   void update_write_gap(const ReplicaInput& input);
+  /// Returns whether this joiner expects to drive in the next cycle, and so asks no peer to leave sensors out in it.
+  /// Their two commands would tie the vote. Requires a driving replica or a shadow.
+  [[nodiscard]] bool can_withdraw_request(const ReplicaInput& input) const;
   void stop_driving();
   /// Also decides what remains of the silent round if a start has just failed.
   void stop_in_isolation();
@@ -202,6 +210,8 @@ class Replica {
   bool is_write_gap_ = false;
   /// The versions of get_setpoint() at the beginning of the last two cycles, by the cycle's parity.
   std::array<std::uint64_t, 2> recent_versions_{};
+  /// The latest cycle in which recent_versions_ changed.
+  Cycle version_change_cycle_ = kNoCycle;
   Cycle cycle_ = kNoCycle;
   /// The latest version that this controller has seen in force and synced by a quorum.
   std::uint64_t committed_version_;

@@ -29,10 +29,6 @@ bool has_fired_no_peer_command(const ReplicaInput& input) {
          std::ranges::count(input.driving_peers, double{input.witness->fired_command}, &PeerState::command) == 0;
 }
 
-std::uint8_t get_controller_index(std::uint8_t own_mask) {
-  return static_cast<std::uint8_t>(std::countr_zero(own_mask));
-}
-
 bool is_asked_by(const ReplicaInput& input, const PeerState& joiner) {
   return joiner.reference_index == get_controller_index(input.own_mask);
 }
