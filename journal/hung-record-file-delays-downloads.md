@@ -6,3 +6,4 @@
 - **Failed attempt.** A probe with a timeout of 1 s read a slow file twice, which failed the test of a slow copy.
 - **Left.** The first download still waits if the hung file is in the archive that is asked first. Each waits if the other archive is on the gateway's host.
 - **Test.** `test_at_most_one_download_waits_for_a_hung_file_if_the_other_archive_has_the_record`.
+  Expected to fail: `test_second_download_does_not_wait_for_a_hung_file_if_the_other_archive_is_local`.

@@ -12,3 +12,5 @@
 - **Left.** What is on no disk any more, because the absent host has lost its own. A host that was cut off, and crashes between hearing the
   others and its next proposal, has no link. Neither has one whose file system refuses hard links.
 - **Tests.** `test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach` and `Takeover.RestoresATriggerOnceAndOnlyAfterARollback`.
+  Expected to fail: `test_cut_off_host_that_crashes_after_it_reconnects_restores_its_trigger`. It cuts the host off with SIGSTOP, and checks only the trigger.
+  It is not strict, because the crash follows the host's first write, which need not be that of the peers' state.

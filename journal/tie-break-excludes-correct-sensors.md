@@ -11,3 +11,5 @@
 - **Left:** that case, in which crashed bridges falsify one estimate and a transient the other. Both constants are empirical.
 - **Cost:** with an independent supply a tie lasts, as before the tie-break, and the median has half of the error. Beside faulty bridges it lasts for up to 2 s after a transient.
 - **Test:** `test_tie_during_a_transient_does_not_exclude_the_correct_sensors`.
+  Expected to fail: `test_short_circuit_beside_crashed_bridges_does_not_exclude_the_correct_sensors`.
+  Its scenario, 15.4% from the twin, is from another search, in which 1 of 300 runs with a short circuit beside crashed bridges ended on the wrong three.

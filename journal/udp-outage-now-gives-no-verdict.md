@@ -3,5 +3,5 @@
 - **Found by** a model that tested the fix of `udp-blocked-gateway-stays-stale.md`, which caused it.
 - **Cause.** The simulator failed all hosts at once, and ran its last cycles without the racks.
 - **Fix.** A host whose steps succeed fails only after another failure timeout and 256 cycles. A run without a majority has ended by then.
-- **Test.** Only the tester's script, with network namespaces, showed the bug; it passes now. `test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict`
-  has the same fault on loopback, but passed without the fix too.
+- **Test.** The case `simulator_without_rack` of `test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict` failed 6 of 6 times without the fix.
+  The case `simulator_with_rack` passes without it too. The tester's script, with network namespaces, passes now.

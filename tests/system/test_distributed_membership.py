@@ -160,9 +160,10 @@ def test_host_that_receives_no_datagrams_says_so_and_gives_up_its_run():
         wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
 
 
-def test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict():
-    with prepare_hosts(SHARES) as hosts:
-        hosts.start_hosts(*SHARES)
+@pytest.mark.parametrize("shares", [SHARES, THREE_HOSTS], ids=["simulator_with_rack", "simulator_without_rack"])
+def test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict(shares):
+    with prepare_hosts(shares) as hosts:
+        hosts.start_hosts(*shares)
         wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
         hosts.proxy.drops_all_datagrams = True
         wait_until(Path("a/report.json").exists, TIMEOUT_S)
