@@ -76,6 +76,8 @@ class Proxy(threading.Thread):
         self.drops_all_datagrams = False
         # This host receives no datagrams, but its connections work.
         self.udp_blocked_host = ""
+        # The datagrams that these hosts send are dropped, but their connections work.
+        self.udp_blocked_senders: list[str] = []
         # This host can send datagrams but receives none. Its connections stall, as they do without acknowledgements.
         self.unreachable_host = ""
         # A session's connection to this host stalls for good at its first 1,400 bytes in a row, in either direction.
@@ -100,7 +102,10 @@ class Proxy(threading.Thread):
                     self.forward_datagram(ready_socket)
 
     def forward_datagram(self, udp_socket: socket.socket) -> None:
-        datagram = (udp_socket.recv(65536), ("127.0.0.2", udp_socket.getsockname()[1]))
+        content, (_, source_port) = udp_socket.recvfrom(65536)
+        if any(self.sockets[name].getsockname()[1] == source_port for name in self.udp_blocked_senders):
+            return
+        datagram = (content, ("127.0.0.2", udp_socket.getsockname()[1]))
         self.max_datagram_size = max(self.max_datagram_size, len(datagram[0]))
         blocked_sockets = [self.sockets.get(name) for name in (self.unreachable_host, self.udp_blocked_host)]
         if self.is_cut or self.drops_all_datagrams or udp_socket in blocked_sockets:

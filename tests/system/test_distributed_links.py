@@ -1,7 +1,8 @@
-"""`peerex up --placement` with a link that drops large packets."""
+"""`peerex up --placement` with a link that drops large packets or datagrams."""
 
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -75,3 +76,21 @@ def test_plant_continues_without_a_host_whose_commands_never_arrive():
         wait_until(lambda: Path("a.log").read_text().count("host b failed") >= 2, 90)
         wait_until(lambda: "host b has stalled" in Path("a.log").read_text(), 90)
         run_peerex("fault", "crash", "u01.b1", "--directory", "a")
+
+
+@pytest.mark.xfail(strict=False, reason="journal/one-way-udp-block-starts-a-run-every-second.md")
+def test_majority_that_cannot_send_datagrams_does_not_keep_starting_runs():
+    shares = {**SHARES, "a": 'stations = [1]\nnodes = ["gateway1"]', "e": "racks = [1]"}
+    with prepare_hosts(shares) as hosts:
+        hosts.start_hosts(*shares)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        hosts.proxy.udp_blocked_senders = ["c", "d", "e"]
+        wait_until(lambda: all(f"host {sender} counts as failed: its TCP" in Path(f"{receiver}.log").read_text()
+                               for sender in "cde" for receiver in "ab"), TIMEOUT_S)
+        # One proposal can already be in progress.
+        max_run_count = len(read_runs("b")) + 1
+        # The duration of the fault, in which no further run may start.
+        time.sleep(8)
+        assert len(read_runs("b")) <= max_run_count
+        hosts.proxy.udp_blocked_senders = []
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
