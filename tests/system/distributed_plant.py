@@ -25,6 +25,8 @@ SHARES = {
     "c": 'racks = [3]\nnodes = ["archive2"]',
     "d": 'racks = [4]\nnodes = ["archive1"]',
 }
+# A port is unbound while its host is down, so an abstract socket of its name keeps parallel tests from choosing it.
+PORT_RESERVATIONS = ExitStack()
 
 
 def find_free_ports(count: int) -> int:
@@ -33,7 +35,10 @@ def find_free_ports(count: int) -> int:
         first_port = random.randrange(12000, 30000)
         with suppress(OSError), ExitStack() as sockets:
             for port in range(first_port, first_port + count):
-                sockets.enter_context(socket.socket()).bind(("127.0.0.2", port))
+                sockets.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0peerex-test-port-{port}")
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.2", port))
+            PORT_RESERVATIONS.push(sockets.pop_all())
             return first_port
 
 
