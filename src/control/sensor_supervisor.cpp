@@ -88,7 +88,9 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
     References references = find_references(samples, valid_mask & ~frozen_mask_, median_pu, estimate_pu);
     const bool is_estimate_wrong = !std::isnan(estimate_pu) && std::isnan(references.nearest_pu);
-    if (is_tie && has_rotor_settled && is_estimate_wrong) {
+    const bool is_command_missing =
+        std::isnan(estimate_pu) && std::isnan(command) && !estimator_.has_independent_supply();
+    if (is_tie && has_rotor_settled && (is_estimate_wrong || is_command_missing)) {
       // The median of a tie is wrong in any case, and the estimate fails while the bridges fire different commands.
       references = find_references(samples, selected.sensor_mask, median_pu, find_best_reading_pu(samples, selected));
       references.estimate_pu = kNan;

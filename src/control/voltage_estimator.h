@@ -25,6 +25,8 @@ class VoltageEstimator {
   /// Returns whether `voltage_pu` explains the field current much better than the measured voltage does.
   [[nodiscard]] bool is_better_voltage(const Measurement& measurement, double voltage_pu) const;
 
+  [[nodiscard]] bool has_independent_supply() const { return has_independent_supply_; }
+
  private:
   bool has_independent_supply_;
   double kp_;

@@ -11,6 +11,8 @@ UNLOADED = "generator.breaker_closed = false\n"
 ISLAND_EVENTS = [f'{{at_ms = 1100, type = "line_trip", line = {line}}}' for line in (1, 2)]
 NOISY_STABILISER = ('regulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, ieeest_t1 = 0.3, '
                     "ieeest_t2 = 0.05, ieeest_t4 = 0}")
+ROUND_ROTOR = ('generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, '
+               "tdo_pp = 0.03}")
 CUT_FROM_TWO_PEERS = 'type = "isolate", target = "u01.c2", from = "u01.c[34]"'
 STABLE_TUNING = "temporary_droop_pu = 0.8, tr = 12"
 UNSTABLE_TUNING = "temporary_droop_pu = 0.1, tr = 0.5"
@@ -83,6 +85,17 @@ def test_three_wrong_sensors_are_excluded_beside_faulty_bridges(bridge_count, fa
     assert json.loads(Path("run/report.json").read_text())["metrics"]["max_voltage_error_pct"] < 1
 
 
+@pytest.mark.parametrize("bridge_count, fault, ramp", [
+    (8, 'type = "isolate", target = "u01.b1"', "gain = 0.96, ramp_ms = 4000"),
+    (8, 'type = "crash", target = "u01.b[1-4]"', "gain = 0.9, ramp_ms = 2500"),
+    (2, 'type = "isolate", target = "u01.b2", from = "u01.c[1-3]"', "gain = 1.1, ramp_ms = 2500")])
+def test_three_drifting_sensors_are_excluded_beside_silent_bridges(bridge_count, fault, ramp):
+    run_unit(6000, f"plant.bridges_per_unit = {bridge_count}",
+             [f"{{at_ms = 100, {fault}}}",
+              f'{{at_ms = 500, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", {ramp}}}'])
+    assert json.loads(Path("run/report.json").read_text())["metrics"]["max_voltage_error_pct"] < 1
+
+
 @pytest.mark.parametrize("settings, events, ramp, status, max_pct", [
     ('regulator.model = "SEXS"', ['{at_ms = 500, type = "load_rejection", target = "u01"}'],
      "at_ms = 1000, gain = 0.7, ramp_ms = 1000", 1, 20),
@@ -90,11 +103,17 @@ def test_three_wrong_sensors_are_excluded_beside_faulty_bridges(bridge_count, fa
                                                '{at_ms = 500, type = "grid_voltage", value_pu = 1.1, ramp_ms = 20}'],
      "at_ms = 628, gain = 1.3, ramp_ms = 2000", 0, 5)])
 def test_tie_during_a_transient_does_not_exclude_the_correct_sensors(settings, events, ramp, status, max_pct):
-    generator = ('generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, '
-                 "tdo_pp = 0.03}")
     drift = f'{{type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", {ramp}}}'
-    assert "tripped" not in run_unit(5000, f"{settings}\n{generator}", [*events, drift], status)
+    assert "tripped" not in run_unit(5000, f"{settings}\n{ROUND_ROTOR}", [*events, drift], status)
     assert json.loads(Path("run/report.json").read_text())["metrics"]["max_twin_deviation_pct"] < max_pct
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/silent-bridge-disables-sensor-tie-break.md")
+def test_load_rejection_during_a_tie_does_not_trip_a_unit_with_an_independent_supply():
+    events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.7, ramp_ms = 1000}',
+              '{at_ms = 2000, type = "load_rejection", target = "u01"}']
+    assert "tripped" not in run_unit(3000, f'regulator.model = "SEXS"\n{ROUND_ROTOR}', events, 1)
 
 
 def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():
