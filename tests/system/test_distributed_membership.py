@@ -172,6 +172,20 @@ def test_run_that_ends_because_all_datagrams_are_dropped_has_a_verdict(shares):
         assert [interval["verdict"] for interval in read_runs("b")[0]["intervals"]] == ["pass"]
 
 
+@pytest.mark.xfail(strict=False, reason="journal/udp-outage-still-gives-no-verdict.md")
+def test_run_that_is_replaced_because_its_simulator_cannot_send_datagrams_has_a_verdict():
+    shares = {**SHARES, "a": "stations = [1]", "e": 'racks = [1]\nnodes = ["gateway1"]'}
+    with prepare_hosts(shares) as hosts:
+        hosts.scenario_arguments = ["--speed", 20]
+        hosts.start_hosts(*shares)
+        wait_until(lambda: read_current_setpoint(hosts), TIMEOUT_S)
+        hosts.proxy.udp_blocked_senders = ["a"]
+        wait_until(lambda: len(read_runs("b")) > 1 and Path("a/report.json").exists(), TIMEOUT_S)
+        hosts.proxy.udp_blocked_senders = []
+        wait_until(lambda: read_runs("b")[0]["has_finished"], TIMEOUT_S)
+        assert [interval["verdict"] for interval in read_runs("b")[0]["intervals"]] == ["pass"]
+
+
 def test_nodes_of_a_host_that_receives_no_datagrams_count_as_crashed():
     with prepare_hosts(SHARES) as hosts:
         def wait_for_plant(duration_ms):
