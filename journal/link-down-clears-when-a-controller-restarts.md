@@ -4,7 +4,7 @@
 - **Symptom.** The log showed a repair and a second failure of a link that stayed down. A restart of an archive, gateway or sensor did the same to its own link.
 - **Cause.** A node counted as reachable before its paths had `path_down` again, so they counted as working.
 - **Fix.** For 245 cycles after a node's return, the longest lease plus the time for a report, its own link stays named. So does any other link whose
-  failure the remaining paths show.
+  failure the remaining paths show. [A later fix](restart-loop-keeps-repaired-link-named.md) shortened this wait and bounded it in a restart loop.
 - **Cost.** A `link_down` can clear up to 245 cycles later, also one that names a healthy link, and it masks the links behind it for that time. While a link
   is named, a gateway counts the paths twice.
 - **Result,** with [the fix for uplinks](failed-unit-switch-uplink-is-not-named.md). In 800 random runs with up to three link failures and two stopped nodes,

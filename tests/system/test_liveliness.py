@@ -122,6 +122,61 @@ def test_link_is_named_once_although_a_node_restarts(link, node):
     assert alarms.count(f"gateway1,{link},link_down,0") == 1
 
 
+def measure_link_alarm_times(events):
+    """Runs two units with `events`. Returns the time in ms of gateway1's last link_down change by (link, is_active)."""
+    scenario = write_scenario(f"duration_ms = 1500\nplant.unit_count = 2\nevent = [{events}]")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    return {(row["subject"], row["active"] == "1"): float(row["time_us"]) / 1000
+            for row in rows if (row["observer"], row["alarm"]) == ("gateway1", "link_down")}
+
+
+def measure_restart_loop(interval_ms):
+    """Returns measure_link_alarm_times() of a repaired uplink, a failed link behind it and a neighbour's restarts."""
+    return measure_link_alarm_times(f"""
+        {{ at_ms = 50, type = "link_down", target = "a.rack1/up", duration_ms = 400 }},
+        {{ at_ms = 200, type = "link_down", target = "u01.c1/a" }},
+        {{ at_ms = 400, type = "crash", target = "u02.c1", duration_ms = 30, \
+           repeat_count = {1 + 1000 // interval_ms}, repeat_interval_ms = {interval_ms} }}""")
+
+
+@pytest.mark.parametrize("interval_ms", [100, 240])
+def test_restart_loop_does_not_keep_a_repaired_uplink_named(interval_ms):
+    assert 450 < measure_restart_loop(interval_ms)["a.rack1/up", False] < 800
+
+
+RESTART_XFAIL = pytest.mark.xfail(strict=True, reason="journal/restart-loop-keeps-repaired-link-named.md")
+
+
+@pytest.mark.parametrize("interval_ms", [240, pytest.param(100, marks=[pytest.mark.known_bug, RESTART_XFAIL])])
+def test_link_behind_a_repaired_uplink_is_named_during_a_restart_loop(interval_ms):
+    assert measure_restart_loop(interval_ms)["u01.c1/a", True] < 1000
+
+
+@pytest.mark.known_bug
+@RESTART_XFAIL
+def test_rack_uplink_is_not_named_for_a_link_that_fails_while_the_other_controller_is_stopped():
+    assert ("a.rack1/up", True) not in measure_link_alarm_times("""
+        { at_ms = 180, type = "crash", target = "u02.c1", duration_ms = 100 },
+        { at_ms = 200, type = "link_down", target = "u01.c1/a" }""")
+
+
+@pytest.mark.known_bug
+@RESTART_XFAIL
+def test_link_stays_named_through_a_second_crash_within_the_settling_time():
+    assert measure_link_alarm_times("""
+        { at_ms = 100, type = "link_down", target = "u02.c2/a" },
+        { at_ms = 400, type = "crash", target = "u02.c1", duration_ms = 141 },
+        { at_ms = 581, type = "crash", target = "u02.c1", duration_ms = 141 }""").keys() == {("u02.c2/a", True)}
+
+
+def test_repaired_link_of_a_controller_clears_after_the_control_lease():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 50, type = "link_down", target = "u01.c1/a", duration_ms = 400 },
+        { at_ms = 400, type = "crash", target = "u01.c1", duration_ms = 600 }""")
+    assert 1000 < times_ms["u01.c1/a", False] < 1175
+
+
 def test_rack_uplink_is_not_named_for_the_link_of_its_only_running_controller():
     scenario = write_scenario("""duration_ms = 700
         plant.unit_count = 2

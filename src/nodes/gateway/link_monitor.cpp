@@ -9,9 +9,9 @@ constexpr StepIndex kRootLinkDelayCycles = 20;
 constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
-/// After a node's return, its path alarms are raised within the longest lease, and then have to arrive.
-constexpr StepIndex kSettlingCycles =
-    get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles + kInnerLinkDelayCycles;
+/// Ascending. After a node's return, a path's alarm is raised within its lease, and then has to arrive.
+constexpr std::array kSettlingLeasesCycles{kControlLeaseCycles,
+                                           get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles};
 
 /// Returns an observer's node_dead alarms, and its path_down alarms about other subjects. One about a dead subject is
 /// only waiting to clear.
@@ -86,7 +86,7 @@ LinkMonitor::LinkMonitor(const BootContext& context) : plant_(context.plant), no
   paths_.erase(duplicates.begin(), duplicates.end());
   for (int observer = 0; observer < plant_.layout.get_node_count(); ++observer)
     observer_paths_.emplace_back(std::ranges::equal_range(paths_, observer, {}, &Path::observer));
-  settling_end_steps_.resize(plant_.layout.get_node_count());
+  settling_timers_.resize(plant_.layout.get_node_count());
   shortest_leases_cycles_.resize(plant_.layout.get_node_count(), kInfiniteCycles);
   for (const Path& path : paths_)
     shortest_leases_cycles_[path.subject] = std::min(shortest_leases_cycles_[path.subject], path.lease_cycles);
@@ -115,11 +115,14 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
     const std::vector<bool> is_supported = find_supported_nodes(collector, is_silent);
     const std::vector<bool> is_unreachable =
         find_unreachable_nodes(collector, is_silent, find_live_nodes(collector, is_silent, is_supported));
-    const std::vector<bool> is_unsettled = update_unsettled_nodes(is_unreachable, step);
+    const LeaseLimits settled_limits = update_settling_timers(is_unreachable, step);
+    LeaseLimits reachable_limits(is_unreachable.size());
+    for (std::size_t node = 0; node < is_unreachable.size(); ++node)
+      reachable_limits[node] = is_unreachable[node] ? 0 : kInfiniteCycles;
     for (LanId lan = 0; lan < LanId{kLanCount}; ++lan) {
       update_retained_alarms(lan, collector, is_unreachable, step);
-      confirm_named_links(lan, collector, is_unsettled, step);
-      count_paths(lan, collector, is_unreachable, step);
+      confirm_named_links(lan, collector, settled_limits, step);
+      count_paths(lan, collector, reachable_limits, step);
       mark_failed_ports(lan);
       discard_new_failures(lan, collector, is_unreachable);
       failed_links_[lan] = find_failed_links(lan, is_silent, is_supported);
@@ -186,48 +189,56 @@ void LinkMonitor::update_retained_alarms(LanId lan, const AlarmCollector& collec
   }
 }
 
-std::vector<bool> LinkMonitor::update_unsettled_nodes(const std::vector<bool>& is_unreachable, StepIndex step) {
-  std::vector<bool> is_unsettled(is_unreachable.size());
+LinkMonitor::LeaseLimits LinkMonitor::update_settling_timers(const std::vector<bool>& is_unreachable, StepIndex step) {
+  LeaseLimits limits(is_unreachable.size());
   for (std::size_t node = 0; node < is_unreachable.size(); ++node) {
-    StepIndex& end_step = settling_end_steps_[node];
-    if (is_unreachable[node]) {
-      end_step = kNoStep;
-    } else if (end_step == kNoStep) {
-      end_step = step + kSettlingCycles;
-      if (recount_steps_.empty() || recount_steps_.back() != end_step) recount_steps_.push_back(end_step);
+    SettlingTimers& timers = settling_timers_[node];
+    const bool was_unreachable = std::exchange(timers.was_unreachable, is_unreachable[node]);
+    bool is_settled = !is_unreachable[node];
+    for (std::size_t index = 0; index < timers.end_steps.size(); ++index) {
+      StepIndex& end_step = timers.end_steps[index];
+      if (is_unreachable[node]) {
+        // Only an expired timer is reset, so that a restart loop cannot keep a link named indefinitely.
+        if (!was_unreachable && step >= end_step) end_step = kNoStep;
+      } else if (end_step == kNoStep) {
+        end_step = step + kSettlingLeasesCycles[index] + kInnerLinkDelayCycles;
+        if (std::ranges::find(recount_steps_, end_step) == recount_steps_.end()) recount_steps_.push_back(end_step);
+      }
+      is_settled &= step >= end_step;
+      if (is_settled) limits[node] = kSettlingLeasesCycles[index];
     }
-    is_unsettled[node] = step < end_step;
+    if (is_settled) limits[node] = kInfiniteCycles;
   }
-  return is_unsettled;
+  return limits;
 }
 
-void LinkMonitor::confirm_named_links(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unsettled,
+void LinkMonitor::confirm_named_links(LanId lan, const AlarmCollector& collector, const LeaseLimits& settled_limits,
                                       StepIndex step) {
   if (std::ranges::any_of(links_[lan], &Link::is_named)) {
-    count_paths(lan, collector, is_unsettled, step);
+    count_paths(lan, collector, settled_limits, step);
     mark_failed_ports(lan);
   }
   for (std::size_t device = 0; device < links_[lan].size(); ++device) {
     Link& link = links_[lan][device];
-    const bool has_unsettled_node = device < is_unsettled.size() && is_unsettled[device];
+    const bool has_unsettled_node =
+        device < settled_limits.size() && settled_limits[device] < link.failure_lease_cycles;
     link.is_confirmed =
         link.is_named && (has_unsettled_node || std::ranges::any_of(link.ports, &PortCount::has_failed));
   }
 }
 
-void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable,
-                              StepIndex step) {
+void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const LeaseLimits& limits, StepIndex step) {
   for (Link& link : links_[lan]) {
     for (PortCount& port : link.ports) port.down_count = port.dead_count = port.outdated_count = 0;
     link.has_reachable_node = false;
   }
-  for (NodeId node = 0; node < static_cast<NodeId>(is_unreachable.size()); ++node) {
-    if (is_unreachable[node]) continue;
+  for (NodeId node = 0; node < static_cast<NodeId>(limits.size()); ++node) {
+    if (limits[node] == 0) continue;
     for (DeviceId device = node; device != kNoDevice; device = links_[lan][device].parent)
       links_[lan][device].has_reachable_node = true;
   }
   const auto count_path = [&](const Path& path, int PortCount::*count) {
-    if (is_unreachable[path.observer] || is_unreachable[path.subject]) return;
+    if (path.exceeds_limits(limits)) return;
     visit_ports(lan, path, [&](const Link&, PortCount& port) {
       if (port.lease_cycles == path.lease_cycles) ++(port.*count);
     });
@@ -235,9 +246,9 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   bool has_down_path = false;
   visit_alarmed_paths(lan, collector, [&](const Path&, bool is_dead) { has_down_path |= !is_dead; });
   if (!has_down_path) return;
-  if (counted_unreachable_[lan] != is_unreachable) {
-    counted_unreachable_[lan] = is_unreachable;
-    count_reachable_paths(lan, is_unreachable);
+  if (counted_limits_[lan] != limits) {
+    counted_limits_[lan] = limits;
+    count_reachable_paths(lan, limits);
   }
   visit_alarmed_paths(lan, collector, [&](const Path& path, bool is_dead) {
     count_path(path, is_dead ? &PortCount::dead_count : &PortCount::down_count);
@@ -246,10 +257,10 @@ void LinkMonitor::count_paths(LanId lan, const AlarmCollector& collector, const 
   });
 }
 
-void LinkMonitor::count_reachable_paths(LanId lan, const std::vector<bool>& is_unreachable) {
+void LinkMonitor::count_reachable_paths(LanId lan, const LeaseLimits& limits) {
   for (Link& link : links_[lan]) link.ports = {};
   for (const Path& path : paths_) {
-    if (is_unreachable[path.observer] || is_unreachable[path.subject]) continue;
+    if (path.exceeds_limits(limits)) continue;
     visit_ports(lan, path, [&](const Link&, PortCount& port) {
       if (path.lease_cycles < port.lease_cycles) port = {.lease_cycles = path.lease_cycles};
       if (path.lease_cycles == port.lease_cycles) ++port.path_count;
@@ -347,6 +358,10 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
   for (DeviceId device = 0; device < static_cast<DeviceId>(devices.size()); ++device) {
     Link& link = links[device];
     if (!has_failed[device] && link.failure_step == kNoStep) continue;
+    if (link.failure_step == kNoStep) link.failure_lease_cycles = kInfiniteCycles;
+    for (const PortCount& port : link.ports) {
+      if (port.has_failed) link.failure_lease_cycles = std::min(link.failure_lease_cycles, port.lease_cycles);
+    }
     const StepIndex delay_cycles = link.depth == 1 ? kRootLinkDelayCycles : kInnerLinkDelayCycles;
     const bool was_named = step - delay_cycles > link.failure_step;
     if (!link.has_reachable_node) link.evidence_step = step + kInnerLinkDelayCycles;

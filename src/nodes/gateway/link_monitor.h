@@ -23,6 +23,8 @@ class LinkMonitor {
   void update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core);
 
  private:
+  /// For each NodeId, the longest lease in cycles with which its paths count; 0 if none does.
+  using LeaseLimits = std::vector<std::uint16_t>;
   /// The supervision of one node by another.
   struct Path {
     NodeId observer;
@@ -30,6 +32,9 @@ class LinkMonitor {
     std::uint16_t lease_cycles;
 
     auto operator<=>(const Path&) const = default;
+    [[nodiscard]] bool exceeds_limits(const LeaseLimits& limits) const {
+      return lease_cycles > std::min(limits[observer], limits[subject]);
+    }
   };
   /// One direction of a link: those of its paths between reachable nodes that have the shortest lease.
   struct PortCount {
@@ -55,6 +60,8 @@ class LinkMonitor {
     bool has_switch_behind = false;
     /// Since when the link has been failing and not masked by another; kNoStep if it is not.
     StepIndex failure_step = kNoStep;
+    /// The shortest lease of a port that has failed since `failure_step`.
+    std::uint16_t failure_lease_cycles = kInfiniteCycles;
     /// The links behind it are not named before this step.
     StepIndex masking_end_step = 0;
     bool has_reachable_node = true;
@@ -71,6 +78,12 @@ class LinkMonitor {
     /// Before this step, they can be those of a failure that has ended.
     StepIndex outdated_end_step = 0;
   };
+  /// Until when the alarms of a returned node's paths can be missing.
+  struct SettlingTimers {
+    bool was_unreachable = false;
+    /// For the control lease and the heartbeat lease; kNoStep if the timer starts at the node's next return.
+    std::array<StepIndex, 2> end_steps{};
+  };
 
   template <typename Visitor>
   void visit_ports(LanId lan, const Path& path, Visitor visit);
@@ -84,17 +97,17 @@ class LinkMonitor {
   [[nodiscard]] const Path* find_path(NodeId observer, NodeId subject) const;
   void update_retained_alarms(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable,
                               StepIndex step);
-  /// Returns the nodes that are unreachable, or have returned so recently that their path alarms can be missing.
-  [[nodiscard]] std::vector<bool> update_unsettled_nodes(const std::vector<bool>& is_unreachable, StepIndex step);
+  /// Returns limits that exclude the paths of unreachable nodes, and those whose alarms can still be missing.
+  [[nodiscard]] LeaseLimits update_settling_timers(const std::vector<bool>& is_unreachable, StepIndex step);
   /// Sets Link::is_confirmed. Overwrites each PortCount, so call it before count_paths().
-  void confirm_named_links(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unsettled,
+  void confirm_named_links(LanId lan, const AlarmCollector& collector, const LeaseLimits& settled_limits,
                            StepIndex step);
   /// Calls visit(path, is_dead) for each path that is down on `lan`, or whose observer has declared its subject dead.
   template <typename Visitor>
   void visit_alarmed_paths(LanId lan, const AlarmCollector& collector, Visitor visit) const;
-  void count_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable, StepIndex step);
+  void count_paths(LanId lan, const AlarmCollector& collector, const LeaseLimits& limits, StepIndex step);
   /// Resets each PortCount, and sets its `lease_cycles` and `path_count`.
-  void count_reachable_paths(LanId lan, const std::vector<bool>& is_unreachable);
+  void count_reachable_paths(LanId lan, const LeaseLimits& limits);
   void mark_failed_ports(LanId lan);
   void count_independent_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
   void mark_late_detected_ports(LanId lan);
@@ -117,14 +130,14 @@ class LinkMonitor {
   std::array<std::vector<Link>, kLanCount> links_;
   /// Indexed by LanId and NodeId.
   std::array<std::vector<RetainedAlarms>, kLanCount> retained_alarms_;
-  /// Indexed by NodeId; kNoStep while the node is unreachable.
-  std::vector<StepIndex> settling_end_steps_;
-  /// The future values of RetainedAlarms::outdated_end_step and of `settling_end_steps_`.
+  /// Indexed by NodeId.
+  std::vector<SettlingTimers> settling_timers_;
+  /// The future values of RetainedAlarms::outdated_end_step and of SettlingTimers::end_steps.
   std::deque<StepIndex> recount_steps_;
   std::uint64_t counted_revision_ = 0;
   std::vector<bool> counted_silence_;
-  /// For each LAN, the nodes that its PortCount::path_count leave out.
-  std::array<std::vector<bool>, kLanCount> counted_unreachable_;
+  /// For each LAN, the limits of its PortCount::path_count.
+  std::array<LeaseLimits, kLanCount> counted_limits_;
   std::array<std::vector<bool>, kLanCount> failed_links_;
 };
 

@@ -1,0 +1,20 @@
+# A restart loop kept a repaired link named
+
+- **Found by** a model that tested [the fix for restarts](link-down-clears-when-a-controller-restarts.md), which caused it. No release has it.
+- **Symptom.** While a controller restarted every 240 ms, `link_down` kept naming its rack's repaired uplink, and never named the failed link behind it.
+- **Cause.** All paths of a returned node were ignored for 245 cycles, whatever their lease, and each return restarted that time.
+- **Fix.** A path is ignored for its own lease plus 70 cycles: 84 for the control paths. A timer is reset only if it expired while the node was reachable.
+- **Result.** The uplink clears at 563 ms and the link is named at 843 ms, as before the regression. In 199 random runs with one failed link and one later
+  crash or pause, no `link_down` changed.
+- **Tests.** `test_restart_loop_does_not_keep_a_repaired_uplink_named`, `test_link_behind_a_repaired_uplink_is_named_during_a_restart_loop` and
+  `test_repaired_link_of_a_controller_clears_after_the_control_lease`.
+
+## Still open
+
+The previous release has all three. Each has an expected failure in `tests/system/test_liveliness.py`.
+
+- **The cost of the bound.** If a node stops again before its timer expires, its next return can clear the alarm of a link that is still down, for 80 ms.
+- **A healthy uplink is named** if the link of a rack's only running controller fails, because both failures give the same path alarms. After the other
+  controller's return, this is corrected 90 ms later than before the fix for restarts, instead of 250 ms later.
+- **A failed link is not named** while the only other controller of its rack restarts every 100 or 150 ms; at 200 ms it is. Presumably the uplink appears
+  failed during each stop, and masks the link for 100 cycles. No fix was tried.
