@@ -68,6 +68,10 @@ struct IdAttempts {
   TimeNs second_group_ns = kNever;
   /// The first attempt whose reply shows a binding.
   const RequestAttempt* first_bound = nullptr;
+  /// The first version in a reply, or 0.
+  std::uint64_t first_version = 0;
+  /// The attempt that bound the id anew after its eviction, and so is the first of another IdAttempts.
+  const RequestAttempt* rebinding = nullptr;
 
   static std::pair<ControlMode, std::uint64_t> get_group_key(const RequestAttempt& attempt) {
     // NaN equals no other value, and adding 0 turns -0 into 0.
@@ -83,6 +87,7 @@ struct IdAttempts {
     if (first_bound == nullptr &&
         (attempt.reply.version != 0 || attempt.reply.reason == ReplyReason::kRequestIdConflict))
       first_bound = &attempt;
+    if (first_version == 0) first_version = attempt.reply.version;
     RequestGroup& group = groups[get_group_key(attempt)];
     if (group.first == nullptr) group.first = &attempt;
     if (group.first != attempts.front()) second_group_ns = std::min(second_group_ns, attempt.sent_ns);
@@ -112,8 +117,10 @@ class ReplyChecker {
       std::size_t id_index = latest->second;
       if (attempt.reply.version != 0) {
         const auto [versioned, is_new_version] = indices_by_version.try_emplace({key, attempt.reply.version}, id_index);
-        if (!is_new && is_new_version && may_count_as_new(attempt, attempts_by_id_[id_index]))
+        if (!is_new && is_new_version && may_count_as_new(attempt, attempts_by_id_[id_index])) {
+          attempts_by_id_[id_index].rebinding = &attempt;
           latest->second = versioned->second = attempts_by_id_.size();
+        }
         id_index = versioned->second;
       }
       if (id_index == attempts_by_id_.size()) attempts_by_id_.emplace_back();
@@ -151,7 +158,9 @@ class ReplyChecker {
     const RequestGroup& group = id.groups.at(IdAttempts::get_group_key(attempt));
     const RequestAttempt* const first = group.first;
     const bool has_conflict =
-        (first == id.attempts.front() ? id.second_group_ns : id.attempts.front()->sent_ns) < attempt.replied_ns;
+        (first == id.attempts.front() ? id.second_group_ns : id.attempts.front()->sent_ns) < attempt.replied_ns ||
+        (id.rebinding != nullptr && id.rebinding->sent_ns < attempt.replied_ns &&
+         IdAttempts::get_group_key(*id.rebinding) != IdAttempts::get_group_key(attempt));
     bool was_acknowledged = false;
     for (const auto& [version, acknowledgements] : group.acknowledgements) {
       const auto end = std::ranges::lower_bound(acknowledgements, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
@@ -207,8 +216,9 @@ class ReplyChecker {
   /// Returns whether the id was bound by an attempt of an earlier run, or by one that an earlier check did not carry.
   [[nodiscard]] bool precedes_evidence(const IdAttempts& id) const {
     if (id.first_bound == nullptr) return false;
-    const std::uint64_t version = id.first_bound->reply.version;
-    if (version == 0) return id.second_group_ns >= id.first_bound->replied_ns;
+    if (id.first_bound->reply.version == 0 && id.second_group_ns >= id.first_bound->replied_ns) return true;
+    const std::uint64_t version = id.first_version;
+    if (version == 0) return false;
     const TimeNs sent_ns = id.attempts.front()->sent_ns;
     const Cycle sent_cycle = evidence_.station.plant.timing.first_cycle + sent_ns / evidence_.cycle_ns;
     return static_cast<Cycle>(version / kVersionsPerCycle) < sent_cycle - kReplyCycleCount ||

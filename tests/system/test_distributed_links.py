@@ -78,7 +78,6 @@ def test_plant_continues_without_a_host_whose_commands_never_arrive():
         run_peerex("fault", "crash", "u01.b1", "--directory", "a")
 
 
-@pytest.mark.xfail(strict=False, reason="journal/one-way-udp-block-starts-a-run-every-second.md")
 def test_majority_that_cannot_send_datagrams_does_not_keep_starting_runs():
     shares = {**SHARES, "a": 'stations = [1]\nnodes = ["gateway1"]', "e": "racks = [1]"}
     with prepare_hosts(shares) as hosts:

@@ -396,7 +396,6 @@ def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
     assert "to a retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
 
 
-@pytest.mark.xfail(strict=False, reason="journal/conflict-before-eviction-gives-false-fail.md")
 @pytest.mark.parametrize("attempts", [[(200, 1.0005, 1), (201, 1.0, 1)], [(200, 1.0, 1), (601, 1.0005, 2)]],
                          ids=["before_eviction", "after_eviction"])
 def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_breach(attempts):
@@ -406,10 +405,11 @@ def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_brea
 
     def run_requests(name, settings, requests):
         scenario = write_scenario(f"plant.unit_count = 1\n{settings}\nevent = [{', '.join(requests)}]", f"{name}.toml")
-        run_peerex("run", scenario, "--runtime", "inprocess", "--output", name)
+        run_peerex("run", scenario, "--output", name)
 
     run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350", [
-        format_request(10), *(format_request(50 + index / 2, request_id=f"old{index}") for index in range(16_379))])
+        format_request(10),
+        *(format_request(50 + index / 2, 1.0, 1 + index % 2, f"old{index}") for index in range(16_379))])
     run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
         *(format_request(300 + 10 * index, request_id=f"new{index}") for index in range(10)),
         format_request(600), *(format_request(*attempt) for attempt in attempts)])

@@ -228,7 +228,11 @@ bool Takeover::can_simulate() const {
 
 HostSet Takeover::find_requesters() const {
   HostSet hosts = HostSet().set(options_.self);
-  for (const auto& [peer, report] : reports_) hosts[peer] = report.requested_run == state_.get_run_number() + 1;
+  for (const auto& [peer, report] : reports_) {
+    // A stop starts no run, so it needs no datagrams from this host.
+    hosts[peer] = report.requested_run == state_.get_run_number() + 1 &&
+                  (report.is_recipient_blocked == 0 || state_.is_stop_requested);
+  }
   return hosts;
 }
 

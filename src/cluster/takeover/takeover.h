@@ -23,7 +23,9 @@ struct HostReport {
   TimeNs stop_request_age_ns = 0;
   Cycle marked_cycle_limit = 0;
   std::uint32_t can_simulate = 0;
-  std::uint32_t has_stopped = 0;
+  std::uint16_t has_stopped = 0;
+  /// This host receives no datagrams from the report's recipient, and so would count it as a failed owner.
+  std::uint16_t is_recipient_blocked = 0;
 
   bool operator==(const HostReport&) const = default;
 };

@@ -161,8 +161,9 @@ void TakeoverService::send_reports(TimeNs now_ns) {
   next_report_ns_ = now_ns + std::min(placement.failure_timeout_ns / kReportsPerTimeout, kMaxReportIntervalNs);
   for (std::size_t host = 0; host < placement.hosts.size(); ++host) {
     ReportDatagram datagram{report, lease_.make_message(host, now_ns), options_.listen_address};
+    datagram.report.is_recipient_blocked = network_.get_status(host).are_datagrams_blocked;
     // An owner whose leases cannot arrive must count this host's nodes as crashed.
-    if (network_.get_status(host).are_datagrams_blocked) datagram.report.served_run = 0;
+    if (datagram.report.is_recipient_blocked != 0) datagram.report.served_run = 0;
     network_.send_datagram(host, kReportStream, get_bytes(datagram));
   }
 }
