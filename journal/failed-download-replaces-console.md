@@ -7,10 +7,12 @@
 **Cause.** The links were plain, so the browser navigated to any response that was no attachment. A `download` attribute alone is no fix,
 because browsers ignore it for another origin. The link to the alarm reports therefore navigated too, after a failover.
 
-**Fix.** `download.js` fetches the file of each download link and then saves it. A failure is shown in the header until the next download
-or page.
+**Fix.** Download links have `target="_blank"`, so an error opens in another tab. The alarm reports are sent as an attachment.
 
-**Cost.** The browser holds the file in memory, and shows no progress until all of it has arrived. A download fails after 10 minutes.
+**Failed attempt.** Fetching and saving the file in a script showed the error in the console, but caused
+`overlapping-downloads-are-blocked.md`.
 
-**Test.** `test_failed_download_shows_its_error_in_the_console` and `test_alarm_download_uses_the_other_gateway_and_reports_a_stopped_plant`
+**Cost.** The error is the API's JSON document, or the browser's error page.
+
+**Test.** `test_failed_download_shows_its_error_in_another_tab` and `test_alarm_download_uses_the_other_gateway_and_reports_a_stopped_plant`
 in `tests/system/test_known_console_bugs.py`.

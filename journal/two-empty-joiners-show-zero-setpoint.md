@@ -12,8 +12,7 @@ initial one.
 **Fix.** Only controllers that have a setpoint count, and the summary prefers any setpoint to none.
 
 **Cost.** A unit that does not drive is stale while fewer than two running controllers have a setpoint, as after a start without
-its stores. Its measurements are then NaN over Modbus. If that holds for every unit, the console's banner says STALE DATA, and the
-alarms are on their page only.
+its stores. Its measurements are then NaN over Modbus. See also `stale-badge-hides-setpoint-required.md`.
 
 **Test.** `ControllerWithoutASetpointDoesNotMakeTheUnitCurrent` and `ControllerWithoutASetpointDoesNotHideTheInitialSetpoint` in
 `tests/nodes/gateway/staleness_test.cpp`, which failed without the fix.

@@ -15,6 +15,17 @@ def wait_for_download(file_name, expected_bytes):
     wait_until(lambda: Path(file_name).exists() and expected_bytes in Path(file_name).read_bytes())
 
 
+def wait_for_error_tab(console, expected_text):
+    """Waits until a second tab contains `expected_text`, closes it, and checks that the console is still open."""
+    driver = console.driver
+    console_handle = driver.current_window_handle
+    driver.switch_to.window(wait_until(lambda: set(driver.window_handles) - {console_handle}).pop())
+    console.wait_for_text("body", expected_text)
+    driver.close()
+    driver.switch_to.window(console_handle)
+    console.wait_for_text("#navigation", "Overview")
+
+
 def test_cancelling_a_fault_of_an_earlier_run_ends_no_other_fault():
     port_options = make_port_options()
     with start_plant(*SMALL_PLANT, *port_options) as first_plant, open_console(first_plant.console_url) as console:
@@ -51,7 +62,7 @@ def test_record_without_an_intact_copy_is_listed_as_lost():
 
 
 @pytest.mark.parametrize("route, loaded_text", [("records", "Download"), ("waveform/{name}", "Efd")])
-def test_failed_download_shows_its_error_in_the_console(route, loaded_text):
+def test_failed_download_shows_its_error_in_another_tab(route, loaded_text):
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant, open_console(plant.console_url) as console:
         plant.inject_fault("trigger_record", "u01")
         name = plant.wait_for_records("u01", 6)[0]["name"]
@@ -65,13 +76,25 @@ def test_failed_download_shows_its_error_in_the_console(route, loaded_text):
             link.href = new URL("missing.dat", url);
             link.click();
             link.href = url;""", link)
-        console.wait_for_text("header", f"The download of {name}.dat failed", "intact copy")
+        wait_for_error_tab(console, "intact copy")
         assert list(Path().glob("*.dat")) == []
 
         link.click()
         assert plant.run_curl(f"records/{name}.dat", "--output", "expected.dat")[0] == 200
         wait_for_download(f"{name}.dat", Path("expected.dat").read_bytes())
-        assert console.read_texts("#download-error") == [""]
+
+
+def test_overlapping_downloads_are_all_saved():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant, open_console(plant.get_url("/#/records")) as console:
+        plant.inject_fault("trigger_record", "u01")
+        file_names = [f"{record['name']}.cfg" for record in plant.wait_for_records("u01", 6)[:3]]
+        wait_for_refresh(console)
+        links = [console.find_element(f'a[href$="{file_name}"]') for file_name in file_names]
+        plant.inject_fault("pause", "gateway1", "duration_ms=1200")
+        for link in links:
+            link.click()
+        for file_name in file_names:
+            wait_for_download(file_name, b"u01")
 
 
 def test_alarm_download_uses_the_other_gateway_and_reports_a_stopped_plant():
@@ -82,12 +105,28 @@ def test_alarm_download_uses_the_other_gateway_and_reports_a_stopped_plant():
         console.wait_for_text("tr", "gateway1", "Raised")
         link.click()
         wait_for_download("alarms.csv", b"gateway1")
+        wait_until(lambda: len(console.driver.window_handles) == 1)
         plant.run_command("down")
         console.wait_for_text("#banner", "No gateway answers")
         link.click()
-        console.wait_for_text("header", "The download of alarms.csv failed", "did not answer")
-        console.open_page("overview")
-        wait_until(lambda: console.read_texts("#download-error") == [""])
+        wait_for_error_tab(console, "ERR_CONNECTION_REFUSED")
+
+
+def test_stale_unit_shows_that_it_requires_a_setpoint():
+    with start_plant("--set", "plant.unit_count=1", "--jobs", 1) as plant, open_console(plant.console_url) as console:
+        plant.wait_for_time(plant.inject_fault("crash", "u01.*", "disk=empty", "duration_ms=50") + 500)
+        wait_for_refresh(console)
+        console.wait_for_text(".unit", "STALE", "Setpoint required")
+        console.wait_for_text("#banner", "active alarms")
+
+
+def test_console_stays_on_the_less_stale_gateway():
+    with start_plant("--set", "plant.unit_count=1", "--jobs", 1) as plant, open_console(plant.console_url) as console:
+        plant.wait_for_time(300)
+        plant.inject_fault("isolate", "gateway2")
+        plant.wait_for_time(plant.inject_fault("crash", "u01.*", "disk=empty", "duration_ms=50") + 500)
+        script = "return import('./api.js').then((api) => api.fetchStatus().then(api.getSelectedOrigin))"
+        assert [console.driver.execute_script(script) + "/" for _ in range(4)] == [plant.get_url("/")] * 4
 
 
 def test_records_of_erased_archives_are_listed_as_lost():

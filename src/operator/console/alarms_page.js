@@ -173,7 +173,7 @@ export function createAlarmLog(log, isStale) {
 /** @returns {import("./types").Page} */
 export function createAlarmsPage() {
   const root = createBlock("columns tall");
-  const download = createElement("a", { download: "alarms.csv" }, "Download every report");
+  const download = createElement("a", { target: "_blank" }, "Download every report");
   return {
     elements: [root, createBlock("row", download)],
     update(_status, alarms) {

@@ -89,7 +89,7 @@ export async function fetchStatus() {
   let status = null;
   for (const origin of new Set([selectedOrigin, ...origins])) {
     const reply = await fetchGatewayStatus(origin);
-    if (!reply) continue;
+    if (!reply || (status && reply.stale && computeStaleness(reply) >= computeStaleness(status))) continue;
     status = reply;
     selectedOrigin = origin;
     // Through a tunnel with another port number, the plant's ports mean nothing on this host.

@@ -5,7 +5,6 @@ import { fetchJson, fetchStatus, getSelectedOrigin, NotFoundError, storeToken } 
 import { destroyCharts } from "./chart.js";
 import { createConnectionReadings, createFailoverNotices } from "./connection.js";
 import { createBlock, createElement, patchChildren } from "./dom.js";
-import { handleDownloadClick } from "./download.js";
 import { createFaultsPage } from "./faults_page.js";
 import { formatName } from "./format.js";
 import { createNetworkPage } from "./network_page.js";
@@ -84,7 +83,7 @@ async function refreshHeader() {
     notices.push(createBlock("warning", text));
   }
   patchChildren(getElement("failover"), ...notices);
-  if (alarms && !status?.stale) {
+  if (alarms && !(status?.stale && alarms.active_stale)) {
     showAlarmBanner(alarms);
   } else {
     const cause = alarms ? "No gateway has a current status of any unit" : "No gateway answers";
@@ -110,7 +109,6 @@ async function refreshPage(page) {
 async function showPage(page) {
   destroyCharts();
   showPageError("");
-  getElement("download-error").replaceChildren();
   currentPage = page;
   getElement("page").replaceChildren(...page.elements);
   while (page === currentPage) {
@@ -135,6 +133,5 @@ function showRoute() {
   showPage(route?.createPage(argument) ?? createNotFoundPage(`There is no page "${name}".`));
 }
 
-getElement("page").addEventListener("click", (event) => handleDownloadClick(event, getElement("download-error")));
 addEventListener("hashchange", showRoute);
 showRoute();

@@ -34,7 +34,6 @@ function formatDeviceAlarms(alarms) {
 
 /** Returns the unit's abnormal states. @param {UnitSummary} unit @param {import("./types").ActiveAlarm[]} alarms */
 export function createUnitBadges(unit, alarms) {
-  if (unit.stale) return [createSpan("badge stale", "STALE")];
   const states = [
     ...(isBreakerClosed(unit) === null ? ["no_measurement"] : []),
     ...(isBreakerClosed(unit) === false ? ["breaker_open"] : []),
@@ -44,10 +43,11 @@ export function createUnitBadges(unit, alarms) {
   const unitAlarms = alarms.filter(({ subject }) => subject === unit.name);
   const nodeAlarms = alarms.filter(({ subject }) => subject !== unit.name);
   const badges = [
+    ...(unit.stale ? [createSpan("badge stale", "STALE")] : []),
     ...unitAlarms
       .filter(({ alarm }) => !STATE_ALARMS.includes(alarm))
       .map((alarm) => createAlarmBadge([alarm], formatCondition(alarm))),
-    ...states.map((state) => createSpan("badge warning", formatName(state))),
+    ...(unit.stale ? [] : states).map((state) => createSpan("badge warning", formatName(state))),
   ];
   if (nodeAlarms.length > 0) badges.push(createAlarmBadge(nodeAlarms, formatDeviceAlarms(nodeAlarms)));
   return badges;

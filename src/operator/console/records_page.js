@@ -25,13 +25,15 @@ const LOSS_REASONS = {
   superseded: "it expired before an archive fetched it",
 };
 
-/** @param {string} recordName @param {string} className */
+/** With `target`, an error response cannot replace the console. @param {string} recordName @param {string} className */
 export function createDownloadLinks(recordName, className = "") {
-  return ["cfg", "dat"].map((extension) => {
-    const fileName = `${recordName}.${extension}`;
-    const attributes = { class: className, href: getApiUrl(`records/${fileName}`), download: fileName };
-    return createElement("a", attributes, `Download .${extension}`);
-  });
+  return ["cfg", "dat"].map((extension) =>
+    createElement(
+      "a",
+      { class: className, href: getApiUrl(`records/${recordName}.${extension}`), target: "_blank" },
+      `Download .${extension}`,
+    ),
+  );
 }
 
 /** @param {import("./types").RecordSummary} record */

@@ -307,7 +307,9 @@ Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
   std::string text;
   const std::function<void()> task = [&] { text = format_alarm_events(model.get_plant(), entries); };
   co_await run_in_worker_thread(task);
-  co_return make_response(std::move(text), "text/csv; charset=utf-8");
+  HttpResponse response = make_response(std::move(text), "text/csv; charset=utf-8");
+  response.set(http::field::content_disposition, "attachment; filename=\"alarms.csv\"");
+  co_return response;
 }
 
 Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
