@@ -396,17 +396,19 @@ def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
     assert "to a retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
 
 
+def format_request(at_ms, value_pu=1.0, gateway=1, request_id="shift-42"):
+    return (f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = {value_pu}, '
+            f'request_id = "{request_id}", gateway = "gateway{gateway}", retries = "possible"}}')
+
+
+def run_requests(name, settings, requests):
+    scenario = write_scenario(f"plant.unit_count = 1\n{settings}\nevent = [{', '.join(requests)}]", f"{name}.toml")
+    run_peerex("run", scenario, "--output", name)
+
+
 @pytest.mark.parametrize("attempts", [[(200, 1.0005, 1), (201, 1.0, 1)], [(200, 1.0, 1), (601, 1.0005, 2)]],
                          ids=["before_eviction", "after_eviction"])
 def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_breach(attempts):
-    def format_request(at_ms, value_pu=1.0, gateway=1, request_id="shift-42"):
-        return (f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = {value_pu}, '
-                f'request_id = "{request_id}", gateway = "gateway{gateway}", retries = "possible"}}')
-
-    def run_requests(name, settings, requests):
-        scenario = write_scenario(f"plant.unit_count = 1\n{settings}\nevent = [{', '.join(requests)}]", f"{name}.toml")
-        run_peerex("run", scenario, "--output", name)
-
     run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350", [
         format_request(10),
         *(format_request(50 + index / 2, 1.0, 1 + index % 2, f"old{index}") for index in range(16_379))])
@@ -418,3 +420,14 @@ def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_brea
     for path in Path("second/nodes").glob("*/setpoint.store"):
         os.truncate(path, 16_384)
     assert "retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
+
+
+@pytest.mark.xfail(strict=False, reason="journal/overlapping-retries-at-eviction-give-false-fail.md")
+def test_overlapping_retries_that_get_the_new_and_then_the_old_version_of_an_evicted_id_are_no_breach():
+    run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350",
+                 [format_request(50 + index / 2, 1.0, 1 + index % 2, f"o{index}") for index in range(16_380)])
+    attempts = [(150.023, 2, "n0"), (150.513, 2, "n1"), (150.502, 2, "n2"), (152.792, 1, "n3"), (152.112, 2, "n4"),
+                (152.935, 2, "n5"), (152.228, 2, "n6"), (153.891, 1, "n7"),
+                (151.625, 2, "o4"), (155.132, 2, "o6"), (155.979, 2, "o0"), (156.89, 1, "o0")]
+    run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000',
+                 [format_request(at_ms, 1.0, gateway, request_id) for at_ms, gateway, request_id in attempts])
