@@ -25,6 +25,8 @@ bool may_inherit_full_table(const UnitEvidence& evidence) try {
   constexpr std::uint64_t kRecordBytes = 64;
   const StoredRun& run = evidence.station.run;
   const auto may_be_full = [&](NodeId node) {
+    const auto replaces_disk = [](const EventSpan& span) { return span.event->disk != DiskState::kKept; };
+    if (std::ranges::any_of(evidence.station.faults.get_node(node).spans, replaces_disk)) return true;
     const std::filesystem::path directory = std::filesystem::path("nodes") / evidence.get_node_name(node);
     const std::optional<RunFile> store = run.open_node_file(directory / "setpoint.store");
     return !store || run.has_later_changes(directory) || store->get_size() >= kRememberedRequestCount * kRecordBytes;

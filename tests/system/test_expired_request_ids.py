@@ -390,6 +390,10 @@ def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
                "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000")
     rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
     assert int(rows[0]["version"]) < 1000 < int(rows[-1]["version"])
+    other_events["second"].append('{at_ms = 600, type = "crash", target = "u01.c*", disk = "empty", duration_ms = 10}')
+    assert "Verdict: outside" in run_peerex(
+        "run", write_events("second", 1200, [30, 200]), "--output", "erased", "--set", 'initial_state="first"',
+        "--set", "timing.first_cycle=10000", expected_status=1).stdout
     # Tables that were never full excuse nothing.
     for path in Path("second/nodes").glob("*/setpoint.store"):
         os.truncate(path, 16_384)
