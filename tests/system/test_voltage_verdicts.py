@@ -384,3 +384,14 @@ def test_three_wrong_sensors_are_excluded_beside_a_controller_whose_commands_do_
     run_unit(3000, "", ['{at_ms = 100, type = "isolate", target = "u01.s1", from = "u01.c[34]"}',
                         f'{{at_ms = 100, target = "u01.c4", {fault}}}',
                         '{at_ms = 608, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.8}'])
+
+
+@pytest.mark.parametrize("pause_ms", [250, pytest.param(207, marks=pytest.mark.xfail(
+    strict=True, reason="journal/withdrawn-request-fails-rejoin.md"))])
+def test_noisy_joiner_rejoins_although_another_sensor_pauses(pause_ms):
+    settings = """seed = 2
+        regulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, \
+                     ieeest_t1 = 0.3, ieeest_t2 = 0.05, ieeest_t4 = 0}"""
+    run_unit(300, settings, ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[124]"}',
+                             '{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 3.9}',
+                             f'{{at_ms = {pause_ms}, type = "pause", target = "u01.s3", duration_ms = 3}}'])
