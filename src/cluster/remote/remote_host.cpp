@@ -120,7 +120,10 @@ bool RemoteHost::collect_steps(int worker_index, StepSink& sink, TimeNs timeout_
     const Clock::time_point now = Clock::now();
     if (now < worker.next_check_time) return false;
     worker.next_check_time = now + kFailureCheckInterval;
-    if (!FailureDetector(network_).has_failed(channel_.get_peer(), worker.session) && is_served()) return false;
+    // A host whose datagrams are blocked counts as not serving, but still answers steps.
+    const bool may_reply =
+        is_served() || now - worker.send_time <= std::chrono::nanoseconds(network_.get_placement().failure_timeout_ns);
+    if (may_reply && !FailureDetector(network_).has_failed(channel_.get_peer(), worker.session)) return false;
   }
   const bool has_outputs = reply && !report_node_defect(ByteStreamReader(*reply));
   {

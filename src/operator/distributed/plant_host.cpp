@@ -241,10 +241,27 @@ class PlantHost {
     });
   }
 
+  /// An owner that cannot send datagrams keeps its majority, so it ends `run` only when it learns of the next run, and
+  /// needs the nodes for a few more cycles. Returns whether to serve those, and sets `deadline_ns` the first time.
+  bool is_draining(const ContinuedRun& run, TimeNs& deadline_ns) {
+    const HostStatus owner = network_.get_status(run.placement.station_hosts[0]);
+    const auto is_replaced = [&](const Takeover& takeover) {
+      return takeover.get_state().get_run_number() > run.number;
+    };
+    if (!owner.are_datagrams_blocked || !takeover_.access_takeover(is_replaced)) return false;
+    const TimeNs now_ns = read_monotonic_clock_ns();
+    deadline_ns = std::min(deadline_ns, now_ns + placement_.failure_timeout_ns / 2);
+    return now_ns < deadline_ns && owner.silence_ns <= placement_.failure_timeout_ns && !is_leaving();
+  }
+
   void serve_run(const Scenario& scenario, const ContinuedRun& run) {
     takeover_.access_takeover([&](Takeover& takeover) { takeover.set_served_run(run.number); });
     std::jthread replicator(std::bind_front(&PlantHost::replicate_spools, this, std::cref(run)));
-    serve_remote_nodes(network_, 0, scenario.plant, options_, &run);
+    TimeNs deadline_ns = kNever;
+    ContinuedRun served_run = run;
+    served_run.is_served_by = [&](HostId host) { return run.is_served_by(host) || is_draining(run, deadline_ns); };
+    served_run.may_run_gateways = [&] { return run.may_run_gateways() || is_draining(run, deadline_ns); };
+    serve_remote_nodes(network_, 0, scenario.plant, options_, &served_run);
     takeover_.access_takeover([](Takeover& takeover) { takeover.set_served_run(0); });
     // The next run would start without this host while it waits for an owner whose link has stalled.
     replicator.request_stop();
