@@ -177,6 +177,24 @@ def test_repaired_link_of_a_controller_clears_after_the_control_lease():
     assert 1000 < times_ms["u01.c1/a", False] < 1175
 
 
+def test_repaired_link_clears_while_its_controller_restarts_every_100_ms():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 50, type = "link_down", target = "u01.c1/a", duration_ms = 400 },
+        { at_ms = 400, type = "crash", target = "u01.c1", duration_ms = 30, \
+          repeat_count = 11, repeat_interval_ms = 100 }""")
+    assert 450 < times_ms["u01.c1/a", False] < 800
+
+
+def test_failed_trunk_is_named_after_the_unit_uplinks_behind_it():
+    scenario = write_scenario("""duration_ms = 900
+        plant.unit_count = 3
+        network.topology = "unit-cells"
+        event = [{ at_ms = 360, type = "link_down", target = "a.hall/up" },
+                 { at_ms = 476, type = "link_down", target = "b.u01/up" }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "gateway1,a.hall/up,link_down,1" in run_peerex("export", "run", "alarms").stdout
+
+
 def test_rack_uplink_is_not_named_for_the_link_of_its_only_running_controller():
     scenario = write_scenario("""duration_ms = 700
         plant.unit_count = 2

@@ -190,6 +190,7 @@ void LinkMonitor::update_retained_alarms(LanId lan, const AlarmCollector& collec
 }
 
 LinkMonitor::LeaseLimits LinkMonitor::update_settling_timers(const std::vector<bool>& is_unreachable, StepIndex step) {
+  const StepIndex previous_step = std::exchange(settling_update_step_, step);
   LeaseLimits limits(is_unreachable.size());
   for (std::size_t node = 0; node < is_unreachable.size(); ++node) {
     SettlingTimers& timers = settling_timers_[node];
@@ -198,8 +199,8 @@ LinkMonitor::LeaseLimits LinkMonitor::update_settling_timers(const std::vector<b
     for (std::size_t index = 0; index < timers.end_steps.size(); ++index) {
       StepIndex& end_step = timers.end_steps[index];
       if (is_unreachable[node]) {
-        // Only an expired timer is reset, so that a restart loop cannot keep a link named indefinitely.
-        if (!was_unreachable && step >= end_step) end_step = kNoStep;
+        // Only a timer that an earlier update saw expired is reset, so that a restart loop cannot keep a link named.
+        if (!was_unreachable && previous_step >= end_step) end_step = kNoStep;
       } else if (end_step == kNoStep) {
         end_step = step + kSettlingLeasesCycles[index] + kInnerLinkDelayCycles;
         if (std::ranges::find(recount_steps_, end_step) == recount_steps_.end()) recount_steps_.push_back(end_step);
@@ -322,8 +323,9 @@ void LinkMonitor::discard_new_failures(LanId lan, const AlarmCollector& collecto
   for (Link& link : links_[lan]) {
     if (link.failure_step != kNoStep) continue;
     for (PortCount& port : link.ports) {
-      // The last link of a failed switch has no independent path.
-      const bool can_be_last_link = (link.depth == 1 && has_named_root_link) || port.is_detected_late;
+      // The last link of a failed switch has no independent path, nor has a trunk once its unit uplinks are named.
+      const bool can_be_last_link =
+          (link.depth == 1 && (has_named_root_link || link.has_switch_behind)) || port.is_detected_late;
       const bool is_explained =
           has_named_link && port.independent_down_count == 0 && (port.independent_count > 0 || !can_be_last_link);
       if (is_explained || port.outdated_count == port.down_count) port.has_failed = false;

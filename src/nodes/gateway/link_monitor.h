@@ -132,6 +132,8 @@ class LinkMonitor {
   std::array<std::vector<RetainedAlarms>, kLanCount> retained_alarms_;
   /// Indexed by NodeId.
   std::vector<SettlingTimers> settling_timers_;
+  /// The step of the last update_settling_timers().
+  StepIndex settling_update_step_ = 0;
   /// The future values of RetainedAlarms::outdated_end_step and of SettlingTimers::end_steps.
   std::deque<StepIndex> recount_steps_;
   std::uint64_t counted_revision_ = 0;
