@@ -226,7 +226,9 @@ class ReplyChecker {
   }
 
   [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const IdAttempts& id) const {
-    return evictions_.can_evict_in_interval({id.attempts.front()->sent_ns, attempt.replied_ns}, precedes_evidence(id));
+    const TimeInterval interval{id.attempts.front()->sent_ns, attempt.replied_ns};
+    // An eviction that is merely not disproved must not hide a loss with the disks.
+    return evictions_.can_evict_in_interval(interval, precedes_evidence(id) && !double_losses_.overlaps(interval));
   }
 
   [[nodiscard]] bool may_count_as_new(const RequestAttempt& attempt, const IdAttempts& id) const {
