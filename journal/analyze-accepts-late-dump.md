@@ -16,7 +16,7 @@
 distant archives: 5 of 600 failed before the last three fixes, and 0 of 2,400 after them. In 800 of those the dump decided the rate by construction.
 The result is still an estimate with fitted constants, and no proof.
 
-A tester then noted that the estimate ignored `disk_sync_us`. It now adds the four syncs of a commit.
+A model that tested the verdict then noted that the estimate ignored `disk_sync_us`. It now adds the four syncs of a commit.
 
 **Rejected.** Refusing every overloaded port would refuse the walkthrough's plant, which passes. Congestion control was not tried.
 

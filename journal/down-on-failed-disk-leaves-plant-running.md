@@ -8,7 +8,7 @@ referred to a verdict that did not exist.
 **Fix.** If there is no exit report and the stored state is unfinished, `down` says that there is no verdict. On a host, it adds that the others may
 still run the plant, and that `down` must be repeated on one of them. This also covers a host that is killed before or during `down`.
 
-**Not fixed.** Such a host still cannot stop the others. The tester also saw once that `down` on a healthy host gives no verdict while the
+**Not fixed.** Such a host still cannot stop the others. The finder also saw once that `down` on a healthy host gives no verdict while the
 simulator's disk fails; that was not investigated.
 
 **Cost.** None.

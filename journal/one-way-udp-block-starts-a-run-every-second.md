@@ -7,3 +7,4 @@
 - **Fix.** A report tells its recipient whether that host's datagrams are blocked. Such a report does not count as a request for a run, except to complete a stop.
 - **Cost.** A field in the report, whose size is unchanged.
 - **Test.** `test_majority_that_cannot_send_datagrams_does_not_keep_starting_runs`.
+- **Further cost.** With four hosts of which one receives no UDP, a failed simulator is not replaced until UDP returns.
