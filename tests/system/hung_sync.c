@@ -1,5 +1,6 @@
 /* Preloaded, it makes fsync and fdatasync block while the file that HUNG_SYNC_MARKER names exists. With
-   HUNG_SYNC_PATH, only those of that file block. */
+   HUNG_SYNC_PATH, only those of that file block. A marker that is a hard link takes effect once the file's other name
+   has been replaced. */
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -11,8 +12,13 @@ static int is_selected_file(int descriptor) {
   return !path || (stat(path, &selected) == 0 && fstat(descriptor, &synced) == 0 && selected.st_ino == synced.st_ino);
 }
 
+static int has_marker(void) {
+  struct stat marker;
+  return stat(getenv("HUNG_SYNC_MARKER"), &marker) == 0 && marker.st_nlink == 1;
+}
+
 static int call_when_unblocked(long number, int descriptor) {
-  while (is_selected_file(descriptor) && access(getenv("HUNG_SYNC_MARKER"), F_OK) == 0) usleep(100000);
+  while (is_selected_file(descriptor) && has_marker()) usleep(100000);
   return (int)syscall(number, descriptor);
 }
 

@@ -244,7 +244,7 @@ def test_host_that_returns_after_a_snapshot_restores_its_triggers_and_its_breach
         document = json.loads(Path("b/runs.json").read_text())
         assert "outside" in (document["earlier_verdict"], document["runs"][0]["intervals"][0]["verdict"])
         stop_plant(hosts)
-        assert not list(Path().glob("?/operator/agreement.boot"))
+        assert not list(Path().glob("?/operator/agreement.discarded"))
         hosts.start_hosts(*THREE_HOSTS)
         assert list_states(wait_for_run(hosts, 3)) == ["lost"] * 6 * trigger_count
 

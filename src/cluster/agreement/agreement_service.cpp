@@ -80,12 +80,17 @@ HostIncarnation draw_incarnation() {
 }
 
 AgreementService::AgreementService(HostNetwork& network, HostStreamId stream, const AgreementFile& file,
-                                   std::optional<AcceptorState> stored_state, AgreementPolicy policy)
+                                   std::optional<AcceptorState> stored_state, AgreementPolicy policy,
+                                   std::function<void(const AcceptorState&)> before_store)
     : network_(network),
       stream_(stream),
       incarnation_(draw_incarnation()),
       agreement_({get_quorum_rule(network.get_placement()), network.get_own_id(), incarnation_,
-                  network.get_placement().failure_timeout_ns, std::bind_front(&AgreementFile::store_state, file),
+                  network.get_placement().failure_timeout_ns,
+                  [file, before_store = std::move(before_store)](const AcceptorState& state) {
+                    if (before_store) before_store(state);
+                    file.store_state(state);
+                  },
                   [this](HostId receiver, const AgreementMessage& message) {
                     send_to_live_host(network_, receiver, stream_, encode_msgpack(message));
                   },

@@ -37,9 +37,11 @@ struct AgreementStatus {
 /// it stops voting, and every member function throws that error.
 class AgreementService {
  public:
-  /// `network` outlives the object. `stored_state` is normally file.load_state().
+  /// `network` outlives the object. `stored_state` is normally file.load_state(). `before_store`, unless null,
+  /// receives each state before it replaces the file, and its exception counts as a failure of the disk.
   AgreementService(HostNetwork& network, HostStreamId stream, const AgreementFile& file,
-                   std::optional<AcceptorState> stored_state, AgreementPolicy policy);
+                   std::optional<AcceptorState> stored_state, AgreementPolicy policy,
+                   std::function<void(const AcceptorState&)> before_store = {});
 
   [[nodiscard]] HostIncarnation get_incarnation() const { return incarnation_; }
   [[nodiscard]] AgreementStatus get_status() const;

@@ -27,6 +27,15 @@ Verdict RunEntry::get_total_verdict() const {
   return combine_verdicts(combine_verdicts(earlier_verdict, verdict), is_checked() ? verdict : Verdict::kNoVerdict);
 }
 
+bool has_later_check(const RunEntry& entry, const RunEntry& other) {
+  return entry.is_same_run(other) && std::pair(entry.has_finished, entry.checked_cycle_count) >
+                                         std::pair(other.has_finished, other.checked_cycle_count);
+}
+
+bool has_later_triggers(const RunEntry& entry, const RunEntry& other) {
+  return entry.is_same_run(other) && entry.trigger_change_count > other.trigger_change_count;
+}
+
 Verdict combine_verdicts(Verdict first, Verdict second) {
   const auto get_precedence = [](Verdict verdict) { return std::pair(is_breach(verdict), verdict); };
   return std::ranges::max(first, second, {}, get_precedence);

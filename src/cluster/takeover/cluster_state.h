@@ -36,6 +36,11 @@ struct RunEntry {
   [[nodiscard]] Verdict get_total_verdict() const;
 };
 
+/// Returns whether both entries are of one run, and `entry` has the later check.
+[[nodiscard]] bool has_later_check(const RunEntry& entry, const RunEntry& other);
+/// Returns whether both entries are of one run, and `entry` has the higher trigger_change_count.
+[[nodiscard]] bool has_later_triggers(const RunEntry& entry, const RunEntry& other);
+
 struct HostEntry {
   /// Identifies the host's newest process; 0 before its first.
   std::uint64_t boot_id = 0;

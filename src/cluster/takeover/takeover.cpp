@@ -4,23 +4,23 @@
 #include <utility>
 
 namespace peerex {
-namespace {
-
-/// Returns whether both entries are of one run, and `entry` has the later check.
-bool has_later_check(const RunEntry& entry, const RunEntry& other) {
-  return entry.is_same_run(other) && std::pair(entry.has_finished, entry.checked_cycle_count) >
-                                         std::pair(other.has_finished, other.checked_cycle_count);
-}
-
-bool has_later_triggers(const RunEntry& entry, const RunEntry& other) {
-  return entry.is_same_run(other) && entry.trigger_change_count > other.trigger_change_count;
-}
-
-}  // namespace
 
 void Takeover::set_agreed_state(ClusterState state) {
   const ClusterState earlier_state = std::exchange(state_, std::move(state));
   std::erase_if(discarded_states_, [&](const ClusterState& other) { return has_merged_state(state_, other); });
+  record_rollback(earlier_state);
+}
+
+void Takeover::add_replaced_state(const ClusterState& earlier_state) {
+  const RunEntry& run = earlier_state.runs.back();
+  const auto report = reports_.find(run.owner);
+  // The state may be a proposal that lost its ballot, and that the owner repeats.
+  const bool is_run_active =
+      run.number == state_.get_run_number() && report != reports_.end() && report->second.boot_id == run.owner_boot_id;
+  if (!is_run_active) record_rollback(earlier_state);
+}
+
+void Takeover::record_rollback(const ClusterState& earlier_state) {
   if (std::ranges::find_first_of(earlier_state.runs, state_.runs, has_later_triggers) != earlier_state.runs.end())
     add_discarded_state(earlier_state);
   update_forgotten_checks(earlier_state);

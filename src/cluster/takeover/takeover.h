@@ -92,6 +92,9 @@ class Takeover {
   Takeover(Options options, TimeNs now_ns) : options_(std::move(options)), boot_ns_(now_ns), now_ns_(now_ns) {}
 
   void set_agreed_state(ClusterState state);
+  /// Proposes the checks and triggers of this host's `earlier_state` that the agreed one lacks after a rollback.
+  /// Requires a state with a run.
+  void add_replaced_state(const ClusterState& earlier_state);
   /// Proposes the checks, verdicts and triggers of a peer's state whose runs contradict the agreed ones.
   void add_diverged_state(const ClusterState& state);
   void add_report(HostId sender, const HostReport& report);
@@ -158,6 +161,8 @@ class Takeover {
   /// Returns this host, and the peers that request the next run.
   [[nodiscard]] HostSet find_requesters() const;
   [[nodiscard]] bool should_start_run() const;
+  /// Does nothing unless state_ lacks a check or a change of the triggers that `earlier_state` has.
+  void record_rollback(const ClusterState& earlier_state);
   void add_discarded_state(const ClusterState& state);
   void update_forgotten_checks(const ClusterState& earlier_state);
   void merge_progress(ClusterState& state) const;

@@ -28,14 +28,6 @@ HostIncarnation read_boot_id(HostId host, std::string_view encoded_state) {
   return host < hosts.size() ? hosts[host].boot_id : 0;
 }
 
-/// Keeps the link of an earlier boot. Creates none if `file` is missing or the file system refuses it.
-AgreementFile link_boot_file(const AgreementFile& file) {
-  AgreementFile boot_file{std::filesystem::path(file.path).replace_extension(".boot"), file.subject};
-  std::error_code error;
-  create_hard_link(file.path, boot_file.path, error);
-  return boot_file;
-}
-
 }  // namespace
 
 TakeoverService::TakeoverService(HostNetwork& network, Options options)
@@ -43,7 +35,8 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
       options_(std::move(options)),
       file_{options_.state_path, "running plant"},
       boot_state_(file_.load_state()),
-      boot_file_(link_boot_file(file_)),
+      discarded_states_(std::filesystem::path(file_.path).replace_extension(".discarded"), network.get_own_id(),
+                        boot_state_.value_or(AcceptorState())),
       agreement_(network, make_stream_id(HostProtocol::kAgreement), file_, boot_state_,
                  {.read_identifier = [](std::string_view value) -> std::uint64_t {
                     return decode_cluster_state(value).identifier;
@@ -56,7 +49,8 @@ TakeoverService::TakeoverService(HostNetwork& network, Options options)
                                                   "start this host with its own --directory, or with an empty one",
                                                   options_.state_path.string()),
                   .trusts_booted_quorum = false,
-                  .is_stored_state_copy = file_.is_copy()}),
+                  .is_stored_state_copy = file_.is_copy()},
+                 std::bind_front(&DiscardedStates::save_replaced_states, &discarded_states_)),
       takeover_({network.get_own_id(), get_quorum_rule(network.get_placement()), options_.candidates,
                  network.get_placement().failure_timeout_ns, agreement_.get_incarnation(), options_.identifier,
                  options_.has_gateway, options_.marked_cycle_limit},
@@ -91,14 +85,13 @@ std::map<HostId, std::uint32_t> TakeoverService::get_listen_addresses() {
 }
 
 void TakeoverService::run_thread(const std::stop_token& stop) try {
-  if (const std::optional<AcceptorState> state = boot_file_.load_state(); state && boot_state_)
-    access_takeover(
-        [&](Takeover& takeover) { takeover.set_agreed_state(decode_cluster_state(state->decision.value)); });
   // A peer's state may have replaced it already, and lack some of its checks.
-  if (boot_state_) update_takeover(boot_state_->decision, read_monotonic_clock_ns());
+  if (boot_state_) update_takeover(boot_state_->decision, {}, read_monotonic_clock_ns());
   while (!stop.stop_requested()) {
+    // In this order, `decision` is no older than those that have replaced the states.
+    const std::vector<ClusterState> replaced_states = discarded_states_.take_new_states();
     const Decision decision = agreement_.wait_for_decision(decision_.version, kUpdateIntervalNs).decision;
-    update_takeover(decision, read_monotonic_clock_ns());
+    update_takeover(decision, replaced_states, read_monotonic_clock_ns());
     for (const auto& entry : agreement_.take_diverged_values())
       access_takeover([&](Takeover& takeover) { takeover.add_diverged_state(decode_cluster_state(entry.second)); });
   }
@@ -108,7 +101,8 @@ void TakeoverService::run_thread(const std::stop_token& stop) try {
   change_.notify_all();
 }
 
-void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
+void TakeoverService::update_takeover(const Decision& decision, const std::vector<ClusterState>& replaced_states,
+                                      TimeNs now_ns) {
   std::optional<ClusterState> state;
   if (decision_ != decision) {
     decision_ = decision;
@@ -127,6 +121,7 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
 
   std::unique_lock lock(mutex_);
   if (state) takeover_.set_agreed_state(*state);
+  for (const ClusterState& replaced_state : replaced_states) takeover_.add_replaced_state(replaced_state);
   receive_reports();
   takeover_.advance(now_ns, live_hosts, unstable_hosts);
   const std::uint64_t active_run = takeover_.get_active_run();
@@ -139,7 +134,7 @@ void TakeoverService::update_takeover(const Decision& decision, TimeNs now_ns) {
   lock.unlock();
   change_.notify_all();
 
-  if (std::error_code error; state && has_merged_earlier_states) remove(boot_file_.path, error);
+  if (has_merged_earlier_states) discarded_states_.remove_taken_states();
   update_proposal(proposal, now_ns);
   if (state) options_.on_state(*state);
 }

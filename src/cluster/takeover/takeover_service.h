@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/agreement/agreement_service.h"
+#include "cluster/takeover/discarded_states.h"
 #include "cluster/takeover/takeover.h"
 #include "cluster/takeover/view_lease.h"
 
@@ -47,7 +48,7 @@ class TakeoverService {
 
  private:
   void run_thread(const std::stop_token& stop);
-  void update_takeover(const Decision& decision, TimeNs now_ns);
+  void update_takeover(const Decision& decision, const std::vector<ClusterState>& replaced_states, TimeNs now_ns);
   /// Both require mutex_.
   void receive_reports();
   void send_reports(TimeNs now_ns);
@@ -57,9 +58,7 @@ class TakeoverService {
   Options options_;
   AgreementFile file_;
   std::optional<AcceptorState> boot_state_;
-  /// A hard link to file_ as of a boot, until Takeover::has_merged_earlier_states(). A peer's state replaces file_
-  /// before that, and lacks what only this host knows after a rollback.
-  AgreementFile boot_file_;
+  DiscardedStates discarded_states_;
   AgreementService agreement_;
 
   std::mutex mutex_;
