@@ -1,10 +1,10 @@
 #include "checker/setpoint_replies.h"
 
-#include <bit>
 #include <map>
 #include <unordered_map>
 
 #include "checker/binding_evictions.h"
+#include "checker/binding_partition.h"
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
 #include "config/schedule.h"
@@ -56,41 +56,22 @@ struct RequestGroup {
   std::map<std::uint64_t, std::vector<const RequestAttempt*>> acknowledgements;
 };
 
-/// The attempts of one request id. A client can repeat an id without limit, so a check of one attempt must not read
-/// all the others.
-struct IdAttempts {
-  /// In the order of sending.
-  std::vector<const RequestAttempt*> attempts;
+/// A client can repeat an id without limit, so a check of one attempt must not read all the others.
+struct IdAttempts : BindingAttempts {
   /// By index in `attempts`: when that attempt and all earlier ones had ended.
   std::vector<TimeNs> end_times_ns;
-  std::map<std::pair<ControlMode, std::uint64_t>, RequestGroup> groups;
-  /// When the first attempt with another mode or value than attempts.front() was sent.
-  TimeNs second_group_ns = kNever;
-  /// The first attempt whose reply shows a binding.
-  const RequestAttempt* first_bound = nullptr;
-  /// The first version in a reply, or 0.
-  std::uint64_t first_version = 0;
-  /// The attempt that bound the id anew after its eviction, and so is the first of another IdAttempts.
-  const RequestAttempt* rebinding = nullptr;
+  std::map<ContentKey, RequestGroup> groups;
+  ConflictIndex conflicts;
 
-  static std::pair<ControlMode, std::uint64_t> get_group_key(const RequestAttempt& attempt) {
-    // NaN equals no other value, and adding 0 turns -0 into 0.
-    const double value_pu = attempt.request.value_pu;
-    constexpr std::uint64_t kNanBits = std::bit_cast<std::uint64_t>(std::numeric_limits<double>::quiet_NaN());
-    return {attempt.request.mode, std::isnan(value_pu) ? kNanBits | attempt.request.attempt_id
-                                                       : std::bit_cast<std::uint64_t>(value_pu + 0.0)};
+  explicit IdAttempts(BindingAttempts binding) : BindingAttempts(std::move(binding)) {
+    for (const RequestAttempt* attempt : attempts) index_attempt(*attempt);
   }
 
-  void add_attempt(const RequestAttempt& attempt) {
-    attempts.push_back(&attempt);
+  void index_attempt(const RequestAttempt& attempt) {
     end_times_ns.push_back(std::max(attempt.replied_ns, end_times_ns.empty() ? 0 : end_times_ns.back()));
-    if (first_bound == nullptr &&
-        (attempt.reply.version != 0 || attempt.reply.reason == ReplyReason::kRequestIdConflict))
-      first_bound = &attempt;
-    if (first_version == 0) first_version = attempt.reply.version;
-    RequestGroup& group = groups[get_group_key(attempt)];
+    conflicts.add_attempt(attempt);
+    RequestGroup& group = groups[get_content_key(attempt)];
     if (group.first == nullptr) group.first = &attempt;
-    if (group.first != attempts.front()) second_group_ns = std::min(second_group_ns, attempt.sent_ns);
     if (group.refused == nullptr && attempt.is_refused() &&
         (group.first == &attempt || attempt.reply.reason == ReplyReason::kRequestIdConflict))
       group.refused = &attempt;
@@ -108,25 +89,18 @@ class ReplyChecker {
         double_losses_(find_double_losses(evidence)),
         incomplete_tables_(find_incomplete_tables(evidence)),
         evictions_(evidence) {
-    // The elements of attempts_by_id_: the latest of each key, and the one in which a key got a version.
-    std::unordered_map<std::uint64_t, std::size_t> latest_indices;
-    std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> indices_by_version;
+    std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_key;
     for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-      const std::uint64_t key = attempt.request.request_key;
-      const auto [latest, is_new] = latest_indices.try_emplace(key, attempts_by_id_.size());
-      std::size_t id_index = latest->second;
-      if (attempt.reply.version != 0) {
-        const auto [versioned, is_new_version] = indices_by_version.try_emplace({key, attempt.reply.version}, id_index);
-        if (!is_new && is_new_version && may_count_as_new(attempt, attempts_by_id_[id_index])) {
-          attempts_by_id_[id_index].rebinding = &attempt;
-          latest->second = versioned->second = attempts_by_id_.size();
-        }
-        id_index = versioned->second;
-      }
-      if (id_index == attempts_by_id_.size()) attempts_by_id_.emplace_back();
-      id_indices_[&attempt] = id_index;
-      attempts_by_id_[id_index].add_attempt(attempt);
+      attempts_by_key[attempt.request.request_key].push_back(&attempt);
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
+    }
+    const EvictionRules rules{std::bind_front(&ReplyChecker::is_version_older, this),
+                              std::bind_front(&ReplyChecker::may_be_evicted, this)};
+    for (const auto& [key, attempts] : attempts_by_key) {
+      for (BindingAttempts& binding : partition_by_binding(attempts, rules)) {
+        for (const RequestAttempt* attempt : binding.attempts) id_indices_[attempt] = attempts_by_id_.size();
+        attempts_by_id_.emplace_back(std::move(binding));
+      }
     }
     std::ranges::stable_sort(acknowledgements_, {}, &RequestAttempt::replied_ns);
     for (const RequestAttempt* attempt : acknowledgements_) {
@@ -155,19 +129,16 @@ class ReplyChecker {
     log_.add_checks(1);
     count_result(attempt);
     const IdAttempts& id = get_attempts_of_id(attempt);
-    const RequestGroup& group = id.groups.at(IdAttempts::get_group_key(attempt));
+    const RequestGroup& group = id.groups.at(get_content_key(attempt));
     const RequestAttempt* const first = group.first;
-    const bool has_conflict =
-        (first == id.attempts.front() ? id.second_group_ns : id.attempts.front()->sent_ns) < attempt.replied_ns ||
-        (id.rebinding != nullptr && id.rebinding->sent_ns < attempt.replied_ns &&
-         IdAttempts::get_group_key(*id.rebinding) != IdAttempts::get_group_key(attempt));
+    const bool has_conflict = id.conflicts.has_conflict(attempt);
     bool was_acknowledged = false;
     for (const auto& [version, acknowledgements] : group.acknowledgements) {
       const auto end = std::ranges::lower_bound(acknowledgements, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
       if (end == acknowledgements.begin()) continue;
       was_acknowledged = true;
       // After its eviction, an attempt with an unknown result can have bound the id to the other value.
-      if (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict && may_count_as_new(attempt, id))
+      if (attempt.reply.reason == ReplyReason::kRequestIdConflict && id.unconfirmed_rebindings.has_conflict(attempt))
         break;
       // The first leaves the controllers the most time to copy the id, and the last the least time to lose it.
       check_retry(attempt, *acknowledgements.front());
@@ -213,29 +184,16 @@ class ReplyChecker {
     return attempts_by_id_[id_indices_.at(&attempt)];
   }
 
-  /// Returns whether the id was bound by an attempt of an earlier run, or by one that an earlier check did not carry.
-  [[nodiscard]] bool precedes_evidence(const IdAttempts& id) const {
-    if (id.first_bound == nullptr) return false;
-    if (id.first_bound->reply.version == 0 && id.second_group_ns >= id.first_bound->replied_ns) return true;
-    const std::uint64_t version = id.first_version;
-    if (version == 0) return false;
-    const TimeNs sent_ns = id.attempts.front()->sent_ns;
+  [[nodiscard]] bool is_version_older(std::uint64_t version, TimeNs sent_ns) const {
     const Cycle sent_cycle = evidence_.station.plant.timing.first_cycle + sent_ns / evidence_.cycle_ns;
     return static_cast<Cycle>(version / kVersionsPerCycle) < sent_cycle - kReplyCycleCount ||
            (sent_ns >= evidence_.station.window.start_ns && version <= get_initial_version());
   }
 
-  [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const IdAttempts& id) const {
-    const TimeInterval interval{id.attempts.front()->sent_ns, attempt.replied_ns};
+  [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const BindingAttempts& binding) const {
+    const TimeInterval interval{binding.start_ns, attempt.has_reply() ? attempt.replied_ns : get_reply_limit(attempt)};
     // An eviction that is merely not disproved must not hide a loss with the disks.
-    return evictions_.can_evict_in_interval(interval, precedes_evidence(id) && !double_losses_.overlaps(interval));
-  }
-
-  [[nodiscard]] bool may_count_as_new(const RequestAttempt& attempt, const IdAttempts& id) const {
-    const ClientRequest& request = attempt.request;
-    const bool can_expire =
-        request.kind == AttemptKind::kRetry || (may_be_retry(request.kind) && request.version_tag != 0);
-    return !can_expire && may_be_evicted(attempt, id);
+    return evictions_.can_evict_in_interval(interval, binding.precedes_evidence && !double_losses_.overlaps(interval));
   }
 
   [[nodiscard]] bool may_expire(const RequestAttempt& attempt, const IdAttempts& id, const RequestGroup& group) {

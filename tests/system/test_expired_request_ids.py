@@ -394,10 +394,14 @@ def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
     assert "Verdict: outside" in run_peerex(
         "run", write_events("second", 1200, [30, 200]), "--output", "erased", "--set", 'initial_state="first"',
         "--set", "timing.first_cycle=10000", expected_status=1).stdout
-    # Tables that were never full excuse nothing.
+    assert "to a retry of request_id shift-42" in check_without_full_tables()
+
+
+def check_without_full_tables():
+    """Returns the output of the second run's check, which must fail: tables that were never full excuse nothing."""
     for path in Path("second/nodes").glob("*/setpoint.store"):
         os.truncate(path, 16_384)
-    assert "to a retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
+    return run_peerex("check", "second", expected_status=1).stdout
 
 
 def format_request(at_ms, value_pu=1.0, gateway=1, request_id="shift-42"):
@@ -420,13 +424,9 @@ def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_brea
         *(format_request(300 + 10 * index, request_id=f"new{index}") for index in range(10)),
         format_request(600), *(format_request(*attempt) for attempt in attempts)])
     assert run_peerex("export", "second", "setpoints").stdout.count("request_id_conflict") == 1
-    # The same replies are a breach if no table was full.
-    for path in Path("second/nodes").glob("*/setpoint.store"):
-        os.truncate(path, 16_384)
-    assert "retry of request_id shift-42" in run_peerex("check", "second", expected_status=1).stdout
+    assert "retry of request_id shift-42" in check_without_full_tables()
 
 
-@pytest.mark.xfail(strict=False, reason="journal/overlapping-retries-at-eviction-give-false-fail.md")
 def test_overlapping_retries_that_get_the_new_and_then_the_old_version_of_an_evicted_id_are_no_breach():
     run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350",
                  [format_request(50 + index / 2, 1.0, 1 + index % 2, f"o{index}") for index in range(16_380)])
@@ -435,3 +435,4 @@ def test_overlapping_retries_that_get_the_new_and_then_the_old_version_of_an_evi
                 (151.625, 2, "o4"), (155.132, 2, "o6"), (155.979, 2, "o0"), (156.89, 1, "o0")]
     run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000',
                  [format_request(at_ms, 1.0, gateway, request_id) for at_ms, gateway, request_id in attempts])
+    assert "retry of request_id o0" in check_without_full_tables()
