@@ -1,10 +1,11 @@
 """`peerex up --placement` with a host that crashes during a chosen sync."""
 
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from distributed_plant import prepare_hosts
+from distributed_plant import SHARES, prepare_hosts, remove_directory
 from program import build_library, wait_until
 from test_distributed_host_faults import TIMEOUT_S, list_states, wait_for_run
 from test_distributed_membership import THREE_HOSTS
@@ -53,3 +54,28 @@ def test_cut_off_host_that_crashes_after_it_reconnects_restores_its_trigger():
         hosts.kill_host("b")
         hosts.start_hosts("b")
         require_listed_records(wait_for_run(hosts, 2, 1500))
+
+
+@pytest.mark.parametrize("delay_ms", [0, 20])
+def test_records_of_emptied_archives_stay_listed_if_the_simulator_is_lost_just_after_their_outcome(delay_ms):
+    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
+        hosts.failure_timeout_ms = 3000
+        # The outcomes of short records are close together, so they usually precede the same write.
+        hosts.scenario_arguments = ["--set", "recorder.pre_trigger_ms=5", "--set", "recorder.post_trigger_ms=10"]
+        temporary_path = Path("a/operator/settled.bin.tmp")
+        start_host_with_hung_sync(hosts, "a", temporary_path)
+        hosts.start_hosts(*"bcd")
+        wait_for_run(hosts)
+        Path("hung").touch()
+        # Only a trigger without a delay is confirmed, and so stored before its outcome.
+        inject_fault("trigger_record", "u01", f"at_ms={delay_ms}")
+        # Host a is lost in its first write after an outcome. The spools' replicas remain if a record is incomplete.
+        wait_until(temporary_path.exists, TIMEOUT_S)
+        with suppress(AssertionError):
+            wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), 1)
+        for name in "acd":
+            hosts.kill_host(name)
+        for path in ("a", "d/nodes/archive1", "c/nodes/archive2"):
+            wait_until(lambda: remove_directory(path))
+        hosts.start_hosts(*"acd")
+        require_listed_records(wait_for_run(hosts, 2, 600))

@@ -1,42 +1,16 @@
 """Open bugs of `peerex up --placement`. Only pytest.fail() is an expected failure, so a harness error is reported."""
 
 import os
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from distributed_plant import SHARES, prepare_hosts, remove_directory
+from distributed_plant import SHARES, prepare_hosts
 from program import wait_until
 from running_plant import OPENER
-from test_distributed_crash_points import require_listed_records, start_host_with_hung_sync
 from test_distributed_host_faults import TIMEOUT_S, wait_for_run
 from test_distributed_records import advance_plant, inject_fault
 
 pytestmark = pytest.mark.known_bug
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/emptied-archives-lose-records-at-takeover.md")
-def test_records_of_emptied_archives_stay_listed_if_the_simulator_is_lost_just_after_their_outcome():
-    with prepare_hosts(SHARES, uses_proxy=False) as hosts:
-        hosts.failure_timeout_ms = 3000
-        # The outcomes of short records are close together, so they usually precede the same write.
-        hosts.scenario_arguments = ["--set", "recorder.pre_trigger_ms=5", "--set", "recorder.post_trigger_ms=10"]
-        temporary_path = Path("a/operator/settled.bin.tmp")
-        start_host_with_hung_sync(hosts, "a", temporary_path)
-        hosts.start_hosts(*"bcd")
-        wait_for_run(hosts)
-        Path("hung").touch()
-        inject_fault("trigger_record", "u01")
-        # Host a is lost in its first write after an outcome. The spools' replicas remain if a record is incomplete.
-        wait_until(temporary_path.exists, TIMEOUT_S)
-        with suppress(AssertionError):
-            wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), 1)
-        for name in "acd":
-            hosts.kill_host(name)
-        for path in ("a", "d/nodes/archive1", "c/nodes/archive2"):
-            wait_until(lambda: remove_directory(path))
-        hosts.start_hosts(*"acd")
-        require_listed_records(wait_for_run(hosts, 2, 600))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/hung-record-file-delays-downloads.md")

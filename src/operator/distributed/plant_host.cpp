@@ -427,7 +427,8 @@ class PlantHost {
                                                                                    : std::optional(majority_cycle_);
                 },
             .triggers = {state.triggers, std::bind_front(&PlantHost::store_triggers, this, run.number),
-                         [this] { return takeover_.access_takeover(&Takeover::adopt_restored_triggers); }},
+                         [this] { return takeover_.access_takeover(&Takeover::adopt_restored_triggers); },
+                         std::bind_front(&PlantHost::get_replicated_revision, this, run.number)},
             .checks = {.fetch_records = std::bind_front(&PlantHost::fetch_checked_records, this, run),
                        .on_findings = [this](const CheckResult& result) { record_findings(result, false, false); }}};
   }
@@ -457,6 +458,18 @@ class PlantHost {
         timeout_ns_);
     if (!is_stored)
       throw std::system_error(ETIMEDOUT, std::generic_category(), "no majority of the hosts has stored the trigger");
+  }
+
+  /// Returns the lowest revision of the settled records on the hosts that serve the run, or 0 if they are no majority.
+  Cycle get_replicated_revision(std::uint64_t run_number) {
+    HostSet hosts = HostSet().set(self_);
+    Cycle revision = kNever;
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (!is_served_by(host, run_number)) continue;
+      hosts.set(host);
+      revision = std::min(revision, records_.get_settled_revision(host));
+    }
+    return get_quorum_rule(placement_).is_quorum(hosts) ? revision : 0;
   }
 
   void record_findings(const CheckResult& result, bool has_finished, bool has_unchecked_end) {

@@ -54,7 +54,8 @@ RecordCache::RecordCache(const PlantDirectory& directory, const PlantConfig& pla
       layout_(get_widest_layout(plant.layout)),
       self_(self),
       calls_(calls),
-      spool_sender_(spool_sender) {
+      spool_sender_(spool_sender),
+      settled_revisions_(placement.hosts.size()) {
   const Layout& layout = plant.layout;
   for (int index = 0; index < layout.archive_count; ++index) {
     const NodeId node = layout.get_node(NodeRole::kArchive, kNoUnit, index);
@@ -135,6 +136,7 @@ SpoolReplication::CopyCounts RecordCache::count_copies() {
 
 void RecordCache::fetch_settled_records(HostId host) {
   json call = make_read_call(PlantDirectory("").get_settled_records_path(), "");
+  call["host"] = self_;
   call["known_revision"] = read_settled_revision(directory_.get_settled_records_path());
   const json reply = request_file(calls_, host, call).value_or(json::object());
   if (reply.contains("content"))
@@ -221,13 +223,14 @@ std::string RecordCache::mark_unreplicated_records(std::string_view index) const
   return content;
 }
 
-json RecordCache::serve_file(const json& request) const {
+json RecordCache::serve_file(const json& request) {
   const fs::path path = request.at("path").get<std::string>();
   const auto has_path = [&](const Archive& archive) {
     return archive.host == self_ &&
            (path == archive.path / kIndexPath || path.parent_path() == archive.path / "records");
   };
   if (path == PlantDirectory("").get_settled_records_path()) {
+    settled_revisions_.at(request.at("host")) = request.at("known_revision").get<Cycle>();
     if (read_settled_revision(directory_.get_path() / path) <= request.at("known_revision").get<Cycle>())
       return json::object();
   } else if (path != PlantDirectory("").get_unarchived_index_path() && std::ranges::none_of(archives_, has_path)) {

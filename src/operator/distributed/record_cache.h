@@ -24,9 +24,11 @@ class RecordCache {
   /// Replaces this host's list of settled records if that of `host` is newer. Must not overlap with another such call
   /// or with a run that this host simulates. Throws std::system_error.
   void fetch_settled_records(HostId host);
+  /// Returns the revision that `host` had when it last asked for this host's list, or 0.
+  [[nodiscard]] Cycle get_settled_revision(HostId host) const { return settled_revisions_[host]; }
 
   /// Answers another host's "read_file". Throws unless the file is a record or an index of this host.
-  [[nodiscard]] nlohmann::json serve_file(const nlohmann::json& request) const;
+  [[nodiscard]] nlohmann::json serve_file(const nlohmann::json& request);
 
  private:
   using RecordFilter = std::function<bool(const std::string& name, Cycle trigger_cycle, bool has_copy)>;
@@ -59,6 +61,8 @@ class RecordCache {
   /// The archive that is asked first. It follows the last one that failed, whose file may hang.
   std::atomic<std::size_t> first_archive_index_ = 0;
   std::atomic<std::uint64_t> fetch_count_ = 0;
+  /// Indexed by HostId.
+  std::vector<std::atomic<Cycle>> settled_revisions_;
   /// Serialises the changes of files, and guards the member below it.
   std::mutex mutex_;
   /// For each copy of an index, the fetch that last updated it. The reply to an earlier one is out of date.

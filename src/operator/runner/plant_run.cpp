@@ -136,11 +136,15 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
     if (unarchived_index.add_observation(reporter, observation)) triggers.add_unarchived_trigger(observation);
     triggers.add_observation(observation);
   };
+  const auto write_triggers = [&] {
+    if (hooks.triggers.store_triggers)
+      triggers.set_unreplicated_triggers(
+          unarchived_index.list_unreplicated_triggers(hooks.triggers.get_replicated_revision()));
+    try_write(options, [&] { triggers.write_changes(); });
+  };
   const auto write_record_files = [&] {
     for (const RecordObservation& report : triggers.take_restored_records()) add_record_observation(kNoNode, report);
-    if (hooks.triggers.store_triggers)
-      triggers.set_unreplicated_triggers(unarchived_index.list_unreplicated_triggers());
-    try_write(options, [&] { triggers.write_changes(); });
+    write_triggers();
     try_write(options, [&] { unarchived_index.write_changes(); });
   };
   write_record_files();
@@ -168,6 +172,8 @@ PlantRunResult execute_plant_run(const Scenario& scenario, RunOptions options, s
     const TimeNs time_ns = control.get_time_ns();
     const bool may_continue = hooks.on_cycle(get_cycle(time_ns));
     if (get_cycle(time_ns) % kUnarchivedIndexPeriodCycles == 0) write_record_files();
+    // The sensor frees its spool in a later cycle, and only the archives would then know of the record.
+    if (may_continue && unarchived_index.has_new_unreplicated_trigger()) write_triggers();
     if (time_ns < 0 || stop_ns) return;
     checker.advance(control);
     service.serve_requests(control);

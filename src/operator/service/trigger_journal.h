@@ -19,6 +19,8 @@ struct TriggerReplication {
   std::function<void(const std::vector<Trigger>&)> store_triggers;
   /// Returns the triggers that a rollback had discarded and that a host has restored since the last call. May be null.
   std::function<std::vector<Trigger>()> adopt_restored_triggers;
+  /// Returns the revision of the settled records' file that the other hosts have synced. Set with store_triggers.
+  std::function<Cycle()> get_replicated_revision;
 };
 
 /// Stores each trigger that a client was told of, until an archive has an outcome of it. The nodes take tens of

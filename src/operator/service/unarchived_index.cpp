@@ -25,7 +25,9 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
       layout_(plant.layout),
       widest_layout_(get_widest_layout(layout_)),
       retention_count_(plant.recorder.retention_count),
-      stored_records_(read_settled_records(settled_path_, widest_layout_)) {
+      stored_records_(read_settled_records(settled_path_, widest_layout_)),
+      stored_revision_(read_settled_revision(settled_path_)),
+      is_replicated_(copy_indices != nullptr) {
   for (const CatalogEntry& entry : decode_entries(exists(path_) ? read_file(path_) : "", widest_layout_))
     unarchived_records_.emplace(get_record(entry.key), entry.reason);
   if (copy_indices && !stored_records_.empty()) copy_indices();
@@ -89,6 +91,11 @@ const std::vector<SettledRecord>& UnarchivedIndex::list_retained_records() {
   return records;
 }
 
+void UnarchivedIndex::require_next_revision(const Record& record) {
+  if (is_replicated_ && required_revisions_.insert_or_assign({get_key(record).unit, record.first}, kNever).second)
+    has_new_unreplicated_trigger_ = true;
+}
+
 unsigned UnarchivedIndex::get_archive_mask(NodeId node) const {
   return layout_.get_role(node) == NodeRole::kArchive ? 1U << layout_.get_role_index(node) : 0;
 }
@@ -102,6 +109,7 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
   const std::scoped_lock lock(mutex_);
   if (observation.reason != RecordLossReason::kNotArchived) {
     unsigned& mask = settled_records_[record];
+    if (mask == 0) require_next_revision(record);
     mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
                                                                : mask | get_archive_mask(reporter);
     retained_records_.reset();
@@ -110,6 +118,9 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
   } else if (!settled_records_.contains(record) || unlisted_records_.contains(record)) {
     is_added = unarchived_records_.emplace(record, observation.reason).second;
     has_changed_ |= is_added;
+  } else if (reporter == kNoNode) {
+    // The run that stored the trigger may have ended before the other hosts had its outcome.
+    require_next_revision(record);
   }
   erase_oldest_records(unarchived_records_);
   erase_oldest_records(settled_records_);
@@ -143,13 +154,26 @@ std::vector<RecordObservation> UnarchivedIndex::list_erased_records() {
   return triggers;
 }
 
-std::set<std::pair<UnitId, Cycle>> UnarchivedIndex::list_unreplicated_triggers() {
+std::set<std::pair<UnitId, Cycle>> UnarchivedIndex::list_unreplicated_triggers(Cycle replicated_revision) {
   const std::scoped_lock lock(mutex_);
+  has_new_unreplicated_trigger_ = false;
+  std::erase_if(required_revisions_,
+                [&](const auto& entry) { return entry.second <= std::min(replicated_revision, stored_revision_); });
   std::set<std::pair<UnitId, Cycle>> triggers;
+  std::set<std::pair<UnitId, Cycle>> recent_triggers;
+  std::map<UnitId, std::set<Cycle>> newer_cycles;
   for (const auto& [key, mask] : list_retained_records()) {
-    if (std::popcount(mask) < layout_.archive_count) triggers.emplace(key.unit, key.trigger_cycle);
-    if (triggers.size() == kMaxUnreplicatedTriggerCount) break;
+    const std::pair trigger(key.unit, key.trigger_cycle);
+    if (std::popcount(mask) < layout_.archive_count && triggers.size() < kMaxUnreplicatedTriggerCount)
+      triggers.insert(trigger);
+    if (recent_triggers.size() == std::min(required_revisions_.size(), kMaxUnreplicatedTriggerCount)) continue;
+    // The next run would list those records of the trigger as lost that retention has deleted.
+    std::set<Cycle>& cycles = newer_cycles[key.unit];
+    cycles.insert(key.trigger_cycle);
+    if (required_revisions_.contains(trigger) && (retention_count_ == 0 || std::ssize(cycles) <= retention_count_))
+      recent_triggers.insert(trigger);
   }
+  triggers.merge(recent_triggers);
   return triggers;
 }
 
@@ -168,7 +192,9 @@ void UnarchivedIndex::write_changes() {
   if (const std::vector<SettledRecord>& records = list_retained_records(); records != stored_records_) {
     write_settled_records(settled_path_, ++settled_revision_, records);
     stored_records_ = records;
+    stored_revision_ = settled_revision_;
   }
+  for (auto& [trigger, revision] : required_revisions_) revision = std::min(revision, stored_revision_);
 }
 
 }  // namespace peerex

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -27,8 +28,11 @@ class UnarchivedIndex {
   [[nodiscard]] std::vector<RecordObservation> add_erased_records(NodeId node);
   /// Returns the trigger of each record that is lost with disk_error.
   [[nodiscard]] std::vector<RecordObservation> list_erased_records();
-  /// Returns the newest 1,024 triggers that have a record which one archive holds and the other lacks.
-  [[nodiscard]] std::set<std::pair<UnitId, Cycle>> list_unreplicated_triggers();
+  /// Returns the newest 1,024 triggers that have a record which one archive holds and the other lacks, and the newest
+  /// 1,024 with an outcome that `replicated_revision` of the settled records' file lacks.
+  [[nodiscard]] std::set<std::pair<UnitId, Cycle>> list_unreplicated_triggers(Cycle replicated_revision);
+  /// Returns whether a further trigger has had such an outcome since list_unreplicated_triggers().
+  [[nodiscard]] bool has_new_unreplicated_trigger() const { return has_new_unreplicated_trigger_; }
   /// Replaces the files that are out of date. Throws std::system_error.
   void write_changes();
 
@@ -46,6 +50,8 @@ class UnarchivedIndex {
   std::optional<NewestCycles> load_archive_index(const PlantDirectory& directory, int archive_index);
   /// Returns the records that an archive holds and that retention cannot have deleted, newest first. Requires mutex_.
   const std::vector<SettledRecord>& list_retained_records();
+  /// Requires mutex_.
+  void require_next_revision(const Record& record);
   /// Returns 0 unless `node` is an archive.
   [[nodiscard]] unsigned get_archive_mask(NodeId node) const;
 
@@ -68,6 +74,11 @@ class UnarchivedIndex {
   std::optional<std::vector<SettledRecord>> retained_records_;
   /// The content of settled_path_.
   std::vector<SettledRecord> stored_records_;
+  Cycle stored_revision_;
+  /// For each trigger with a recent outcome, the revision of settled_path_ that has it; kNever before that is written.
+  std::map<std::pair<UnitId, Cycle>, Cycle> required_revisions_;
+  std::atomic<bool> has_new_unreplicated_trigger_ = false;
+  bool is_replicated_;
   bool has_changed_ = false;
 };
 
