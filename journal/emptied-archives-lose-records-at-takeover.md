@@ -7,7 +7,5 @@
   it had a fixed 4 s (by reading).
 - **Failed attempt.** The copy at first suppressed the row of a record whose only archive was lost with the simulator. An existing test showed that.
 - **Cost.** One small call per host every 100 ms, and a copy of at most 1 MiB per host after each change. Every takeover of a plant with records copies the indices.
-- **Left.** The copy is asynchronous. A record has no row if both archives are emptied and the simulator's host is lost within 250 cycles and one poll of its outcome.
+- **Follow-up.** The copy is asynchronous; see `recent-outcome-has-no-lost-row-after-takeover.md`.
 - **Tests.** The two tests in `test_distributed_records.py` that end in `without_the_disk_of_their_simulator`. Without the fix, and without their wait for the copy, their lists are empty.
-  Expected to fail: `test_records_of_emptied_archives_stay_listed_if_the_simulator_is_lost_just_after_their_outcome`.
-  It is not strict: it showed the bug in 8 of 15 runs, and in 0 of 6 on two overloaded cores.

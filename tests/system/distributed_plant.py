@@ -36,8 +36,9 @@ def find_free_ports(count: int) -> int:
         with suppress(OSError), ExitStack() as sockets:
             for port in range(first_port, first_port + count):
                 sockets.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0peerex-test-port-{port}")
-                with socket.socket() as probe:
-                    probe.bind(("127.0.0.2", port))
+                for address in ("127.0.0.2", "127.0.0.3"):
+                    with socket.socket() as probe:
+                        probe.bind((address, port))
             PORT_RESERVATIONS.push(sockets.pop_all())
             return first_port
 
