@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "cli/stored_run_options.h"
+#include "core/file_lock.h"
 #include "history/evidence_error.h"
 #include "operator/plant/plant_directory.h"
 #include "report/cascade_report.h"
@@ -18,7 +19,7 @@ class CheckCommand : public Subcommand {
   }
 
   int run_command() override {
-    if (PlantDirectory(run_directory_).is_running())
+    if (PlantDirectory(run_directory_).is_running(kLockTimeout))
       throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory_.string());
     if (is_cascade_directory(run_directory_)) {
       const CascadeReport report = check_cascade(run_directory_, job_count_);

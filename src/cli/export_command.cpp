@@ -32,8 +32,11 @@ class ExportCommand : public Subcommand {
                            ? fmt::format(", and no checksum covers the last {} of each node or unit", kMaxBlockRowCount)
                            : "");
     }
-    if (const TimeNs start_ns = run.get_window().start_ns; start_ns > 0)
-      print_diagnostic("peerex: retention has deleted the history before {:.3f} ms\n", to_ms(start_ns));
+    if (const TimeNs start_ns = run.get_window().start_ns; start_ns > 0) {
+      // Only a manifest tells which segments retention has kept.
+      print_diagnostic("peerex: {} has deleted the history before {:.3f} ms\n",
+                       run.is_recovered() ? "another program or retention" : "retention", to_ms(start_ns));
+    }
     print_messages(run.get_damage());
     const std::vector<std::string> warnings =
         export_table(run, *parse_enum<HistoryTable>(table_name_), make_filter(run.get_layout()), job_count_,

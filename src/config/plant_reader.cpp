@@ -63,6 +63,38 @@ void apply_named_tables(TableReader parent, NameTable names, const Function& app
                      });
 }
 
+/// Rejects a glob in --set whose value no target gets, because a file has another one under each target's exact name.
+/// Release 0.2.0 stored every glob as exact names. Call it after the tables of `parent` have been validated.
+void reject_ineffective_overrides(TableReader parent, NameTable names) {
+  std::vector<std::string> globs;
+  std::map<Target, TableReader> exact_tables;
+  for (const std::string& pattern : parent.get_keys()) {
+    if (is_glob(pattern)) {
+      globs.push_back(pattern);
+    } else {
+      exact_tables.emplace(names.match_pattern(pattern)->front(), parent.get_table(pattern));
+    }
+  }
+  for (auto& [index, table] : parent.split_values(globs)) {
+    for (const std::string& key : table.list_dotted_keys()) {
+      const toml::node& value = *table.find_value(key);
+      const auto is_overridden = [&](Target target) {
+        const auto exact_table = exact_tables.find(target);
+        const toml::node* exact = exact_table == exact_tables.end() ? nullptr : exact_table->second.find_value(key);
+        return exact != nullptr && !is_override(exact->source()) &&
+               (exact->is_number() ? exact->value<double>() != value.value<double>()
+                                   : toml::node_view(exact) != toml::node_view(value));
+      };
+      if (is_override(value.source()) && std::ranges::all_of(*names.match_pattern(globs[index]), is_overridden)) {
+        throw InputError(
+            "{}: has no effect, because the file sets {} under the exact name of every match, which "
+            "overrides a glob; use those names",
+            format_location(value.source()), key);
+      }
+    }
+  }
+}
+
 /// `tables` holds the plant-wide sections under the unit's own.
 void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit) {
   const std::optional<ParameterError> error = find_parameter_error(config);
@@ -226,6 +258,8 @@ PlantConfig read_plant(TableReader& root) {
                        }
                        table.reject_unknown_keys();
                      });
+  reject_ineffective_overrides(root.get_table("unit"), NameTable::list_units(plant.layout));
+  reject_ineffective_overrides(root.get_table("link"), NameTable::list_links(plant.topology));
   return plant;
 }
 

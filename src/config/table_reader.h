@@ -84,6 +84,10 @@ class TableReader {
   /// Each is paired with the index in `keys` of its sub-table.
   [[nodiscard]] std::vector<std::pair<std::size_t, TableReader>> split_values(std::span<const std::string> keys);
   [[nodiscard]] bool contains(std::string_view key) { return find_node(key) != nullptr; }
+  /// Returns the value in effect of `dotted_key`, or null.
+  [[nodiscard]] const toml::node* find_value(std::string_view dotted_key) const {
+    return find_definition(dotted_key).node;
+  }
 
   /// Replaces the name by which error messages refer to this table.
   void set_path(std::string path) { path_ = std::move(path); }

@@ -120,13 +120,14 @@ toml::table parse_override(const std::string& assignment) {
   }
 }
 
+bool is_override(const toml::source_region& source) { return source.path->starts_with(kOverridePrefix); }
+
 std::string format_location(const toml::source_region& source) {
-  return source.path->starts_with(kOverridePrefix) ? *source.path
-                                                   : fmt::format("{}:{}", *source.path, source.begin.line);
+  return is_override(source) ? *source.path : fmt::format("{}:{}", *source.path, source.begin.line);
 }
 
 std::filesystem::path get_source_directory(const toml::source_region& source) {
-  return source.path->starts_with(kOverridePrefix) ? "" : std::filesystem::path(*source.path).parent_path();
+  return is_override(source) ? "" : std::filesystem::path(*source.path).parent_path();
 }
 
 std::string abbreviate_text(std::string_view text) {

@@ -27,6 +27,8 @@ void check_text_encoding(std::string_view text, const std::string& source_name);
 /// Parses "section.key=value". A value that is not valid TOML is a string, because shells remove quotes.
 [[nodiscard]] toml::table parse_override(const std::string& assignment);
 
+[[nodiscard]] bool is_override(const toml::source_region& source);
+
 /// Returns "FILE:LINE", or "--set ASSIGNMENT" for an override.
 [[nodiscard]] std::string format_location(const toml::source_region& source);
 

@@ -1,13 +1,13 @@
 #include "history/recovery.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "core/error.h"
+#include "core/file_lock.h"
 #include "history/buffer_recovery.h"
 #include "history/checksum.h"
 #include "history/evidence_error.h"
@@ -157,7 +157,7 @@ void remove_recovery_files(const std::filesystem::path& run_directory) {
 
 RecoveredHistory recover_history(const std::filesystem::path& run_directory) try {
   const std::filesystem::path buffer_path = get_row_buffer_path(run_directory);
-  if (exists(buffer_path) && flock(open_file(buffer_path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0) {
+  if (exists(buffer_path) && !try_lock_file(open_file(buffer_path, O_RDONLY), LockMode::kShared, kLockTimeout)) {
     throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
   }
   HistoryRecovery recovery(buffer_path);

@@ -145,3 +145,12 @@ def test_pole_slip_whose_start_is_deleted_is_reported_truly():
     slip, replay_slip = (each["promises"]["voltage"]["violations"][0] for each in (report, replay_report))
     assert slip["clause"] == "lost_synchronism"
     assert slip["message"] == replay_slip["message"] or slip["message"].startswith("in its first ")
+
+
+def test_missing_first_segment_of_a_killed_run_is_not_attributed_to_retention_alone():
+    with start_plant(*SMALL_PLANT, *SHORT_HISTORY) as plant:
+        plant.wait_for_time(45_000)
+    first_segment = min(Path("plant/history").glob("main-*.segment"))
+    for path in first_segment.parent.glob(f"{first_segment.name}*"):
+        path.unlink()
+    assert "another program or retention has deleted" in run_peerex("export", "plant", "alarms").stderr

@@ -13,7 +13,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from background import is_process_alive, read_process_table, read_report, start_peerex
+from background import is_process_alive, read_process_table, read_report, start_peerex, wait_for_exit
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 
@@ -216,6 +216,20 @@ def test_glob_of_all_present_units_stays_a_glob(glob, assignment):
     assert results[0] == results[1]
 
 
+@pytest.mark.parametrize("key, stored_value, new_value", [
+    ('unit."*".generator.h', 3, 4), ('link."?.hall/up".rate_mbit_s', 500, 1)])
+def test_override_that_exact_names_make_ineffective_is_refused(key, stored_value, new_value):
+    stored = write_scenario("""plant.unit_count = 2
+        unit = {u01.generator.h = 3.0, u02.generator.h = 3.5}
+        link = {"a.hall/up".rate_mbit_s = 500.0, "b.hall/up".rate_mbit_s = 500.0}""")
+    for arguments in [("show", stored, "--set", f"{key}={new_value}"),
+                      ("sweep", stored, "--vary", f"{key}={stored_value},{new_value}", "--output", "sweep")]:
+        assert "has no effect" in run_peerex(*arguments, expected_status=2).stderr
+    run_peerex("show", stored, "--set", f"{key}={stored_value}")
+    run_peerex("show", stored, "--set", f"{key}={new_value}", "--set", "plant.unit_count=3",
+               "--set", 'link."a.hall/up".rate_mbit_s=200')
+
+
 def test_glob_that_all_present_targets_override_applies_to_an_added_unit():
     source = write_scenario("""plant.unit_count = 1
         unit = {"*".generator.setpoint_pu = 1.03, u01.generator.setpoint_pu = 1.02}
@@ -291,3 +305,18 @@ def test_up_refuses_a_first_cycle_that_leaves_no_range_for_later_runs():
                       "--set", f"timing.first_cycle={10**15}") as launcher:
         assert "timing.first_cycle" in launcher.stdout.readline()
         assert launcher.wait() == 2
+
+
+@pytest.mark.parametrize("arguments, lock_path, expected_status", [
+    (["export", "plant", "events"], "plant/history/unfinished/buffers", 0), (["check", "plant"], "plant/operator", 3)])
+def test_killed_plant_is_not_called_running_while_its_nodes_exit(arguments, lock_path, expected_status):
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(100)
+    lock = os.open(lock_path, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    trace = Path("trace")
+    trace.touch()
+    with start_peerex("-o", trace, "-e", "trace=flock", PROGRAM, *arguments, program="strace") as process:
+        wait_until(lambda: "EAGAIN" in trace.read_text())
+        os.close(lock)
+        assert "still running" not in wait_for_exit(process, expected_status)

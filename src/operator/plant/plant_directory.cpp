@@ -1,7 +1,6 @@
 #include "operator/plant/plant_directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <thread>
 
 #include "core/error.h"
+#include "core/file_lock.h"
 #include "operator/plant/token.h"
 
 namespace peerex {
@@ -23,8 +23,6 @@ constexpr int kStateFormatVersion = 1;
 /// One sector.
 constexpr std::size_t kStateFileBytes = 512;
 constexpr std::size_t kMinTokenBytes = 16;
-/// The node processes of a killed plant hold the lock until the last has exited.
-constexpr std::chrono::seconds kLockTimeout{3};
 
 /// Reads until two results are equal, because a read can overlap overwrite_file(). A lock would let any reader of the
 /// file stop the plant.
@@ -51,19 +49,15 @@ FileDescriptor PlantDirectory::acquire_lock() const try {
     throw InputError("directory {} holds the results of `peerex run`; choose another", path_.string());
   create_durable_directories(get_state_directory());
   FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (std::chrono::steady_clock::now() > deadline)
-      throw InputError("a plant is already running in {}; `peerex down` stops it", path_.string());
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
+  if (!try_lock_file(lock, LockMode::kExclusive, kLockTimeout))
+    throw InputError("a plant is already running in {}; `peerex down` stops it", path_.string());
   return lock;
 } catch (const std::system_error& error) {
   throw InputError("cannot use directory {}: {}", path_.string(), error.what());
 }
 
-bool PlantDirectory::is_running() const {
-  return has_state() && flock(open_file(get_state_directory(), O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0;
+bool PlantDirectory::is_running(std::chrono::milliseconds exit_timeout) const {
+  return has_state() && !try_lock_file(open_file(get_state_directory(), O_RDONLY), LockMode::kShared, exit_timeout);
 }
 
 void PlantDirectory::require_running() const {

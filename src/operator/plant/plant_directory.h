@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <vector>
 
@@ -59,7 +60,8 @@ class PlantDirectory {
   /// Creates the directory and marks the plant as running until every process has closed the returned descriptor.
   /// Throws InputError if a plant runs there, or if the directory holds the results of `peerex run`.
   [[nodiscard]] FileDescriptor acquire_lock() const;
-  [[nodiscard]] bool is_running() const;
+  /// Waits up to `exit_timeout` for the plant's processes to exit.
+  [[nodiscard]] bool is_running(std::chrono::milliseconds exit_timeout = {}) const;
   /// Throws InputError unless the plant is running.
   void require_running() const;
   /// Identifies the present run for wait_until_stopped(), which does not wait for a later one.

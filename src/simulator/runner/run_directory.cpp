@@ -1,17 +1,16 @@
 #include "simulator/runner/run_directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <map>
 #include <regex>
-#include <thread>
 
 #include "config/scenario.h"
 #include "core/error.h"
+#include "core/file_lock.h"
 #include "core/parallel_tasks.h"
 #include "history/unavailable_files.h"
 
@@ -26,9 +25,6 @@ constexpr std::string_view kReplacedRunDirectory = ".replaced-run";
 constexpr std::uintmax_t kMinDeferredDeletionFreeBytes = std::uintmax_t{4} << 30;
 /// Deleting a file waits for the device if the file system discards freed blocks.
 constexpr int kDeletionThreadCount = 4;
-constexpr std::chrono::milliseconds kLockRetryInterval{10};
-/// The node processes of an interrupted run hold its lock until they have ended.
-constexpr std::chrono::seconds kLockTimeout{3};
 
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
@@ -100,12 +96,8 @@ FileDescriptor lock_output_directory(const std::filesystem::path& directory, std
   std::filesystem::create_directories(directory);
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
   check_system_call(access(directory.c_str(), W_OK), "access");
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (std::chrono::steady_clock::now() >= deadline)
-      throw InputError("output directory {} is in use by a running plant", directory.string());
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
+  if (!try_lock_file(lock, LockMode::kExclusive, timeout))
+    throw InputError("output directory {} is in use by a running plant", directory.string());
   return lock;
 } catch (const std::system_error& error) {
   throw InputError("cannot use output directory {}: {}", directory.string(), error.code().message());
