@@ -47,7 +47,6 @@ was built. The rule's doubts also cover further cases for which there is no such
   does not help against lost disks.
 
 **Cost.** Six spare bits of the peer state, and the `command` of a joining controller, which a capture can now show as null. One more sync for some rejoins. One or two syncs on each gateway for a setpoint, and 24 bytes in each frame of notices.
-No request awaits those syncs in plant time. But plant time waits for every real sync, so a gateway's stalled disk now holds the plant at the
-next setpoint, not only at the next alarm; a model that tested this fix showed that.
+No request awaits those syncs; see also `setpoint-waits-for-other-gateways-disk.md`.
 
 **Test.** `tests/system/test_leading_versions.py`, with an expected failure for the open case.

@@ -1,9 +1,12 @@
-# A stalled disk of either gateway holds the plant at the next setpoint (open)
+# A stalled disk of either gateway held the plant at the next setpoint
 
 - **Found by** a model that tested the version store, which caused it. Release 0.2.0 stops only at the next alarm.
-- **Cause.** Both gateways write `versions.store` for each setpoint. Plant time waits for every node's real sync, so that a run can be replayed.
-- **Still open.** Nothing is lost, and the plant continues when the disk does. A fix is possible but was not built: a timeout for real syncs, recorded
-  as a disk fault, would have to cover a write that reaches the disk after it was reported as failed.
-- **Rejected on paper.** A later completion only postpones the stop. Storing only a gateway's own or leading versions brings back lower
+- **Cause.** Both gateways write `versions.store` for each setpoint. Plant time waited for every node's real sync, so that a run can be replayed.
+- **Fix.** No request relies on that sync, so the write is best-effort. After 200 ms of wall time the gateway gets the completion that it would have got anyway, and the
+  write stays queued. Later ones complete at once and are merged, so the queue never fills. The history is the same as without the stall.
+  If such a write fails in the end, it starts a `disk_fault` like any other error of the host's disk, but a replay does not fail the request.
+- **Rejected on paper.** Reporting the timeout as a failure, which raises `disk_error` on a merely busy host. Storing only a gateway's own or leading versions, which brings back lower
   versions after a clock error; see `leading-survivor-replaces-later-setpoint.md`.
-- **Test.** `tests/system/test_stalled_gateway_disk.py` is expected to fail.
+- **Cost.** If the host loses power during the stall, or the overdue write fails, that gateway's file lacks the versions since. After such a failure, a replay's file has them.
+  An alarm still waits for the disk, as in release 0.2.0, and so do a `crash` of that gateway and `down`.
+- **Test.** `tests/system/test_stalled_gateway_disk.py`, and `StalledDisk` in `tests/storage/disk_test.cpp`.

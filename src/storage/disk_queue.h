@@ -9,6 +9,9 @@
 
 namespace peerex {
 
+/// Which end of a DiskQueue has decided a request's status: the disk by a failure, or the node by not waiting for it.
+enum class StatusOwner : std::uint8_t { kNone, kDisk, kNode };
+
 /// A storage request in a DiskQueue. Its path and new path lie back to back in the queue's arena.
 /// Its data follows them, or lies in the buffer memory.
 struct QueuedRequest {
@@ -23,10 +26,20 @@ struct QueuedRequest {
   std::uint32_t result_size;
   std::uint32_t path_size;
   std::uint32_t new_path_size;
+  /// Counts the node's requests since its boot. Unlike the number in the queue, it includes the merged ones.
+  std::uint32_t sequence_number;
   StorageOperation operation;
   bool defers_sync;
+  bool is_best_effort;
   /// A request that is submitted with a status other than kOk is not executed.
   StorageStatus status;
+  StatusOwner status_owner;
+
+  /// Returns false if the other end has already claimed it.
+  [[nodiscard]] bool claim_status(StatusOwner owner) {
+    StatusOwner previous = StatusOwner::kNone;
+    return std::atomic_ref(status_owner).compare_exchange_strong(previous, owner) || previous == owner;
+  }
 };
 
 /// Requests are numbered from 0 at each boot, modulo 2^32: retired <= synced <= started <= submitted.

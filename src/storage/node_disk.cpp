@@ -21,6 +21,8 @@ constexpr std::uint64_t kWriteBackBytes = 128 << 10;
 constexpr std::size_t kUncachedWriteBytes = 64 << 10;
 /// Waking a thread costs about as much as a write that does not wait for the device.
 constexpr std::int64_t kUnsyncedFilesPerTask = 16;
+/// Logged for a failure that the node did not receive, so that a replay does not deliver it either.
+constexpr std::uint32_t kNoSequenceNumber = UINT32_MAX;
 
 /// Each file's chunks have their own phase, so that files which grow together load the device evenly.
 bool ends_write_back_chunk(const QueuedRequest& request, std::string_view path) {
@@ -133,9 +135,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   bool has_data_sync = false;
   std::uint32_t next_number = first_number;
   for (; next_number != end_number; ++next_number) {
-    QueuedRequest& request = queue_.get_request(next_number);
-    if (errors_ != nullptr && request.status == StorageStatus::kOk)
-      request.status = errors_->find_replayed_status(node_, {request.completion_ns, next_number});
+    const QueuedRequest& request = queue_.get_request(next_number);
     if (request.status != StorageStatus::kOk) continue;
     const std::string_view path = queue_.get_path(request);
     if (unlinked_paths.contains(path)) break;
@@ -234,16 +234,17 @@ void NodeDisk::execute_transfers(Job& job) const {
 void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error) const {
   QueuedRequest& request = queue_.get_request(number);
   const int code = error.code().value();
-  request.result_size = 0;
-  if (code == ENOENT) {
-    request.status = StorageStatus::kNotFound;
-    return;
+  StorageStatus status = code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
+  if (code == ENOENT) status = StorageStatus::kNotFound;
+  const bool is_delivered = request.claim_status(StatusOwner::kDisk);
+  if (is_delivered) {
+    request.result_size = 0;
+    request.status = status;
   }
-  request.status = code == ENOSPC || code == EDQUOT ? StorageStatus::kNoSpace : StorageStatus::kIoError;
-  if (errors_ == nullptr) return;
+  if (code == ENOENT || errors_ == nullptr) return;
   if (code == EMFILE || code == ENFILE) errors_->mark_open_file_limit();
-  errors_->add_failure(node_, {request.completion_ns, number}, request.status,
-                       fmt::format("{}: {}", queue_.get_path(request), error.what()));
+  errors_->add_failure(node_, {request.completion_ns, is_delivered ? request.sequence_number : kNoSequenceNumber},
+                       status, fmt::format("{}: {}", queue_.get_path(request), error.what()));
 }
 
 void NodeDisk::execute_write(std::uint32_t number, const fs::path& path, FileDescriptor& file, Job& job) const {

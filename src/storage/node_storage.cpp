@@ -4,6 +4,7 @@
 #include <boost/align/align_up.hpp>
 
 #include "core/prefetch.h"
+#include "storage/disk_error_log.h"
 #include "storage/memory_disk.h"
 
 namespace peerex {
@@ -11,6 +12,8 @@ namespace {
 
 /// From this size, one system call is cheaper than the page faults that it saves.
 constexpr std::size_t kMinPopulationBytes = 16 << 10;
+/// In wall time. Its expiry changes a run only if the write then fails, so a merely slow disk keeps it deterministic.
+constexpr std::chrono::milliseconds kBestEffortTimeout{200};
 
 /// A request waits for a part of its write-back interval, so that later requests join its batch. The remainder of the
 /// interval, at least a quarter, hides the duration of the real I/O. The delay changes no completion time.
@@ -37,8 +40,10 @@ bool is_in_range(ByteView bytes, ByteView range) {
 
 }  // namespace
 
-NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode)
+NodeStorage::NodeStorage(const DiskQueues& queues, NodeId node, UnitId unit, TimeNs sync_time_ns, CompletionMode mode,
+                         const DiskErrorLog* errors)
     : queues_(&queues),
+      errors_(errors),
       queue_(queues.get_queue(node)),
       sync_time_ns_(sync_time_ns),
       node_(node),
@@ -79,9 +84,14 @@ bool NodeStorage::submit(const StorageRequest& request) {
             .result_size = 0,
             .path_size = static_cast<std::uint32_t>(request.path.size()),
             .new_path_size = static_cast<std::uint32_t>(request.new_path.size()),
+            .sequence_number = next_sequence_number_++,
             .operation = request.operation,
             .defers_sync = request.defers_sync,
-            .status = get_injected_status(request.operation, step_->disk_condition)};
+            .is_best_effort = request.is_best_effort && !is_in_place,
+            .status = get_injected_status(request.operation, step_->disk_condition),
+            .status_owner = StatusOwner::kNone};
+  if (errors_ != nullptr && queued.status == StorageStatus::kOk)
+    queued.status = errors_->find_replayed_status(node_, {queued.completion_ns, queued.sequence_number});
   std::byte* destination = queue_.arena.data() + *arena_offset;
   for (const ByteView part : {std::as_bytes(std::span(request.path)), std::as_bytes(std::span(request.new_path)),
                               is_read || is_in_place ? ByteView() : request.data}) {
@@ -123,41 +133,86 @@ std::optional<std::uint32_t> NodeStorage::allocate_arena(std::size_t size) {
 
 std::span<const StorageCompletion> NodeStorage::collect_completions() {
   retire_delivered_requests();
-  if (start_ns_ <= step_->true_time_ns) start_requests();
-  for (std::uint32_t number = retired_count_; number != submitted_count_; ++number) {
-    const QueuedRequest& request = queue_.get_request(number);
-    if (request.completion_ns > step_->true_time_ns || !wait_until_synced(number)) break;
+  start_due_requests();
+  while (delivered_count_ != submitted_count_) {
+    const QueuedRequest& request = queue_.get_request(delivered_count_);
+    if (request.completion_ns > step_->true_time_ns || !wait_until_synced(delivered_count_)) break;
     completions_.push_back({request.tag, request.status, queue_.get_data(request).first(request.result_size)});
+    if (!request.is_best_effort || !merge_into_overdue_write()) ++delivered_count_;
   }
   return completions_;
 }
 
 bool NodeStorage::wait_until_synced(std::uint32_t number) {
   if (memory_disk_ != nullptr) memory_disk_->execute_until(number + 1);
+  QueuedRequest& request = queue_.get_request(number);
+  if (request.is_best_effort && mode_ == CompletionMode::kBlocking &&
+      (has_overdue_write() || !wait_for_sync_with_timeout(number)) && request.claim_status(StatusOwner::kNode))
+    return true;
   while (true) {
     const std::uint32_t synced_count = queue_.counters->synced_count;
     if (is_request_before(number, synced_count)) return true;
     if (mode_ == CompletionMode::kNonBlocking) return false;
+    if (!is_request_before(number, queue_.counters->started_count)) start_requests();
     wait_on_futex(queue_.counters->synced_count, synced_count);
   }
 }
 
+bool NodeStorage::wait_for_sync_with_timeout(std::uint32_t number) {
+  // A stall can have ended since the beginning of this step.
+  start_due_requests();
+  const auto deadline = std::chrono::steady_clock::now() + kBestEffortTimeout;
+  while (true) {
+    const std::uint32_t synced_count = queue_.counters->synced_count;
+    if (is_request_before(number, synced_count)) return true;
+    const auto now = std::chrono::steady_clock::now();
+    if (now >= deadline) return false;
+    wait_on_futex(queue_.counters->synced_count, synced_count, deadline - now);
+  }
+}
+
+bool NodeStorage::has_overdue_write() const {
+  return is_request_before(queue_.counters->synced_count, delivered_count_);
+}
+
+bool NodeStorage::merge_into_overdue_write() {
+  if (delivered_count_ + 1 != submitted_count_ || !is_request_before(queue_.counters->started_count, delivered_count_))
+    return false;
+  const QueuedRequest& request = queue_.get_request(delivered_count_);
+  QueuedRequest& overdue = queue_.get_request(delivered_count_ - 1);
+  if (queue_.get_path(request) != queue_.get_path(overdue) || request.file_offset != overdue.file_offset ||
+      request.data_size != overdue.data_size || request.defers_sync != overdue.defers_sync)
+    return false;
+  if (request.status == StorageStatus::kOk) {
+    std::ranges::copy(queue_.get_data(request), queue_.get_data(overdue).begin());
+    overdue.status = StorageStatus::kOk;
+  }
+  arena_end_ = overdue.data_offset + overdue.data_size;
+  queue_.counters->submitted_count.store(--submitted_count_, std::memory_order_release);
+  return true;
+}
+
 void NodeStorage::retire_delivered_requests() {
   bool has_removal = false;
-  for (std::size_t index = 0; index < completions_.size(); ++index) {
+  while (retired_count_ != delivered_count_ && is_request_before(retired_count_, queue_.counters->synced_count))
     has_removal |= queue_.get_request(retired_count_++).operation == StorageOperation::kRemove;
-  }
   completions_.clear();
   queue_.counters->retired_count.store(retired_count_, std::memory_order_release);
   if (has_removal) notify_service();  // Frees the undo record, which holds the whole file.
 }
 
 void NodeStorage::schedule_next_event() {
-  if (start_ns_ <= step_->true_time_ns) start_requests();
+  start_due_requests();
   next_event_ns_ = start_ns_;
   if (retired_count_ != submitted_count_) {
     next_event_ns_ = std::min(next_event_ns_, queue_.get_request(retired_count_).completion_ns);
   }
+}
+
+void NodeStorage::start_due_requests() {
+  if (start_ns_ > step_->true_time_ns) return;
+  // A stalled disk could not execute them yet, and only a request that has not started can be merged.
+  if (!has_overdue_write() || queue_.counters->synced_count == queue_.counters->started_count) start_requests();
 }
 
 void NodeStorage::start_requests() {

@@ -9,6 +9,7 @@
 #include "core/temporary_directory.h"
 #include "executor/inprocess/inprocess_executor.h"
 #include "executor/inprocess/node_instance.h"
+#include "storage/disk_error_log.h"
 #include "storage/disk_service.h"
 #include "storage/memory_disk.h"
 #include "tests/executor/support/executor_fixture.h"
@@ -185,6 +186,63 @@ TEST_F(Disk, NonBlockingModeWithholdsACompletionUntilTheRealSync) {
   { const DiskService service(fixture_.environment, queues); }
   host.run_step({kNode, 2 * kSecond}, output);
   EXPECT_THAT(results_, ElementsAre(Result{3, kOk, ""}));
+}
+
+/// No DiskService exists at first, so no request is executed.
+class StalledDisk : public Disk {
+ protected:
+  StalledDisk() {
+    fixture_.environment.disk_errors = &errors_;
+    host_ = std::make_unique<NodeInstance>(fixture_.environment, queues_, kNode, 0);
+  }
+
+  void run_next_step(std::vector<StorageRequest> requests = {}, DiskCondition condition = {}) {
+    requests_ = std::move(requests);
+    StepOutput output;
+    host_->run_step({kNode, time_ns_ += kSyncTimeNs, condition}, output);
+  }
+
+  void write_best_effort(std::string_view path, const std::string& text, DiskCondition condition = {}) {
+    run_next_step({{.path = path, .data = to_bytes(text), .is_best_effort = true}}, condition);
+  }
+
+  DiskErrorLog errors_{{}};
+  DiskQueues queues_{fixture_.plant.layout};
+  std::unique_ptr<NodeInstance> host_;
+  TimeNs time_ns_ = 0;
+};
+
+TEST_F(StalledDisk, CompletesAnyNumberOfBestEffortWritesAndACrashKeepsTheLastThatSucceeded) {
+  for (int value = 1000; value < 2000; ++value) write_best_effort("file", std::to_string(value));
+  write_best_effort("file", "full", {.is_full = true});
+  EXPECT_EQ(results_, std::vector<Result>(1000, {0, kOk, ""}));
+  write_best_effort("file", "late");
+  EXPECT_EQ(results_.back(), (Result{0, kNoSpace, ""}));
+  DiskService(fixture_.environment, queues_).cut_power(kNode, time_ns_, DiskState::kKept);
+  EXPECT_EQ(fixture_.read_files(kNode).at("file"), "1999");
+}
+
+TEST_F(StalledDisk, ExecutesOverdueWritesBeforeALaterRequest) {
+  for (const char* text : {"a", "b", "c"}) write_best_effort("file", text);
+  run_next_step({{.operation = kRead, .path = "file", .read_size = 9}});
+  const DiskService service(fixture_.environment, queues_);
+  run_next_step();
+  EXPECT_EQ(results_.back(), (Result{0, kOk, "c"}));
+}
+
+TEST_F(StalledDisk, LogsTheFailureOfAnOverdueWriteButReplaysOnlyThoseThatTheNodeReceived) {
+  constexpr std::uint32_t kWriteCount = 10;
+  for (std::uint32_t index = 0; index < kWriteCount; ++index) write_best_effort("store/file", "a");
+  run_next_step({{.path = "store/other"}});
+  const DiskService service(fixture_.environment, queues_);
+  run_next_step();
+  const DiskErrorLog replay(errors_.take_events());
+  for (std::uint32_t number = 0; number <= kWriteCount; ++number) {
+    const StorageStatus expected = number < kWriteCount ? kOk : kIoError;
+    EXPECT_EQ(std::get<StorageStatus>(results_.at(number)), expected);
+    EXPECT_EQ(replay.find_replayed_status(kNode, {(number + 2) * kSyncTimeNs, number}), expected);
+  }
+  EXPECT_EQ(replay.find_replayed_status(kNode, {2 * kSyncTimeNs, UINT32_MAX}), kIoError);
 }
 
 TEST_F(Disk, HostTimesASampleOfSteps) {

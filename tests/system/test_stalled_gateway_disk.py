@@ -1,26 +1,28 @@
 """A gateway whose real disk does not complete a sync."""
 
-from concurrent.futures import ThreadPoolExecutor
+import struct
 from pathlib import Path
 
-import pytest
-from program import build_library, wait_until
+from program import build_library, run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/setpoint-waits-for-other-gateways-disk.md")
-def test_setpoint_does_not_wait_for_the_disk_of_the_other_gateway(monkeypatch):
+def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(monkeypatch):
+    store_path = Path("plant/nodes/gateway1/versions.store").resolve()
     monkeypatch.setenv("LD_PRELOAD", build_library("hung_sync.c"))
     monkeypatch.setenv("HUNG_SYNC_MARKER", str(Path("hung").resolve()))
-    monkeypatch.setenv("HUNG_SYNC_PATH", str(Path("plant/nodes/gateway1/versions.store").resolve()))
-    with ThreadPoolExecutor() as executor, start_plant(*SMALL_PLANT) as plant:
-        def is_unit_stale():
-            return plant.fetch_json("status", 1)["units"][1]["stale"]
-
-        wait_until(lambda: not is_unit_stale(), TIMEOUT_S)
+    monkeypatch.setenv("HUNG_SYNC_PATH", str(store_path))
+    with start_plant(*SMALL_PLANT) as plant:
+        wait_until(lambda: not plant.fetch_json("status", 1)["units"][1]["stale"], TIMEOUT_S)
         Path("hung").touch()
-        reply = executor.submit(plant.send_request, "units/u01/setpoint", {"value_pu": 1.001}, 1)
-        # Every unit becomes stale if plant time stops.
-        wait_until(lambda: reply.done() or is_unit_stale(), TIMEOUT_S)
-        assert reply.done() and reply.result()[0] == 200
+        try:
+            # These are more writes than the gateway's storage queue holds.
+            for index in range(300):
+                status, reply = plant.send_request("units/u01/setpoint", {"value_pu": 1.001}, (index + 1) % 2)
+                assert status == 200
+        finally:
+            Path("hung").unlink()
+        wait_until(lambda: store_path.read_bytes().startswith(struct.pack("<Q", reply["version"])), TIMEOUT_S)
+        plant.run_command("down")
+    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
+    run_peerex("compare", "plant", "replay", "--exit-code")

@@ -17,7 +17,8 @@ TimeNs get_sync_time_ns(const PlantConfig& plant, NodeId node) {
 NodeInstance::NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node,
                            std::uint64_t incarnation, CompletionMode mode)
     : steps_until_timed_(1 + node % kTimedStepInterval),
-      storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode) {
+      storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode,
+               environment.disk_errors) {
   boot_node(environment, node, incarnation, DataDirectory(environment, node));
 }
 

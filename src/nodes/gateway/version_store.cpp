@@ -49,7 +49,8 @@ void VersionStore::write_changes(std::span<const StorageCompletion> completions,
   }
   has_disk_error_ |= next_write_time_ == kNever && now - last_write_time_ > write_timeout_cycles_;
   if (is_changed_ && now >= next_write_time_ &&
-      storage_.submit({.tag = kWriteTag, .path = kPath, .data = std::as_bytes(std::span(slots_))})) {
+      storage_.submit(
+          {.tag = kWriteTag, .path = kPath, .data = std::as_bytes(std::span(slots_)), .is_best_effort = true})) {
     is_changed_ = false;
     next_write_time_ = kNever;
     last_write_time_ = now;

@@ -34,6 +34,10 @@ struct StorageRequest {
   /// kWrite only: the completion does not imply a sync, and after a power loss the data may be present or absent.
   /// The file's next write without this flag, which may be empty, syncs the whole file.
   bool defers_sync = false;
+  /// kWrite only: a stalled real disk does not hold plant time. The request then completes before its sync, which
+  /// follows when the disk continues, and a failure of that sync is not in the completion. If the node's process is
+  /// killed within the step of such a completion, any part of the data can take effect.
+  bool is_best_effort = false;
 };
 
 enum class StorageStatus : std::uint8_t { kOk, kNotFound, kNoSpace, kIoError };
