@@ -9,3 +9,4 @@
 - **Cost.** One small call per host every 100 ms, and a copy of at most 1 MiB per host after each change. Every takeover of a plant with records copies the indices.
 - **Follow-up.** The copy is asynchronous; see `recent-outcome-has-no-lost-row-after-takeover.md`.
 - **Tests.** The two tests in `test_distributed_records.py` that end in `without_the_disk_of_their_simulator`. Without the fix, and without their wait for the copy, their lists are empty.
+  `test_files_of_newer_archived_records_do_not_displace_an_older_spool` needs the result of `count_copies()`; no test covers its timeout.

@@ -20,6 +20,11 @@ another identifier exits with status 2, and keeps its stores.
 Treating that host as an empty disk was rejected: it would erase the other plant's stores after a mistyped
 `--directory`.
 
+## Same mistake elsewhere
+
+In a trial, the plant listed none of the foreign triggers. The foreign cycle limit still reached it, which
+`foreign-directory-raises-cycle-limit.md` fixes.
+
 ## Cost
 
 The other hosts start without the refused one after the usual 30 s. A host with an empty disk that hears the foreign

@@ -24,8 +24,8 @@ struct Option {
   /// "--name", or "NAME" for a positional argument.
   std::string name;
   /// A bool is a flag, and a vector takes one value from each occurrence. The initial value is the default.
-  std::variant<bool*, int*, double*, std::optional<int>*, std::optional<double>*, std::string*, std::filesystem::path*,
-               std::vector<std::string>*>
+  std::variant<bool*, int*, double*, std::optional<int>*, std::optional<std::int64_t>*, std::optional<double>*,
+               std::string*, std::filesystem::path*, std::vector<std::string>*>
       destination;
   std::string description;
   bool is_required = false;

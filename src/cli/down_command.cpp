@@ -8,19 +8,22 @@
 namespace peerex {
 namespace {
 
+void report_other_hosts() { fmt::print("Other hosts may still run the plant; repeat `peerex down` on one of them.\n"); }
+
 void report_abnormal_exit(const PlantDirectory& directory) {
   fmt::print("It was killed or has failed, so it has no verdict; see {}, or the output of `up --foreground`.\n",
              directory.get_log_path().string());
-  if (exists(directory.get_host_path()))
-    fmt::print("Other hosts may still run the plant; repeat `peerex down` on one of them.\n");
+  if (exists(directory.get_host_path())) report_other_hosts();
 }
 
 class DownCommand : public PlantCommand {
   int run_on_plant(const PlantDirectory& directory) override {
+    const std::string_view subject = exists(directory.get_host_path()) ? "host" : "plant";
     if (directory.has_state() && !directory.is_running()) {
       const PlantState state = directory.read_state();
-      fmt::print("The plant in {} has already stopped.\n", directory.get_path().string());
+      fmt::print("The {} in {} has already stopped.\n", subject, directory.get_path().string());
       if (!state.has_finished) report_abnormal_exit(directory);
+      if (state.has_finished && state.has_stopped_alone) report_other_hosts();
       return state.exit_status;
     }
     directory.require_running();
@@ -38,8 +41,7 @@ class DownCommand : public PlantCommand {
     const std::optional<ExitReport> report = receive_exit_report(connection.get());
     if (report && log.find("Verdict: ") == std::string::npos && log.find(report->message) == std::string::npos)
       log += report->message;
-    fmt::print("{}The {} in {} has stopped.\n", log, exists(directory.get_host_path()) ? "host" : "plant",
-               directory.get_path().string());
+    fmt::print("{}The {} in {} has stopped.\n", log, subject, directory.get_path().string());
     const int exit_status = report ? report->exit_status : directory.read_state().exit_status;
     if (!report && !directory.read_state().has_finished) {
       report_abnormal_exit(directory);

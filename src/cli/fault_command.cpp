@@ -84,7 +84,7 @@ class ClearCommand : public PlantCommand {
     options = {{"TARGETS", &targets_, "Names or globs, such as u12.c1, 'u12.*' or grid (default: every target)"},
                {"--type", &type_, "End only faults of this type", false, std::nullopt, list_choices<EventType>()},
                {"--all", &selects_all_, "Also end the faults that have a duration, and cancel the scheduled ones"},
-               {"--id", &id_, "End or cancel the faults of the request with this id", false, Range{1, 2e9}}};
+               {"--id", &id_, "End or cancel the faults of the request with this id", false, Range{1, 9e15}}};
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
@@ -98,7 +98,7 @@ class ClearCommand : public PlantCommand {
   std::vector<std::string> targets_{"*"};
   std::string type_;
   bool selects_all_ = false;
-  std::optional<int> id_;
+  std::optional<std::int64_t> id_;
 };
 
 const CommandRegistration<FaultCommand> kFaultRegistration("fault", "Inject a fault into the running plant");

@@ -13,6 +13,7 @@ import pytest
 from background import read_process_table, read_replay_events, start_peerex
 from distributed_plant import SHARES, prepare_hosts, read_runs
 from program import PROGRAM, build_library, run_peerex, wait_until, write_scenario
+from running_plant import extract_group
 from test_distributed_plant import connect_clients
 
 TIMEOUT_S = 120
@@ -256,3 +257,30 @@ def test_relayed_requests_do_not_delay_the_exit_of_a_failed_simulator(hosts):
         finally:
             hosts.signal_host("a", signal.SIGKILL)
     wait_for_run(hosts, 2)
+
+
+def test_id_from_before_a_takeover_ends_no_fault(hosts):
+    def crash_node(target):
+        return extract_group(r"--id (\d+)", run_peerex("fault", "crash", target, "--directory", "b").stdout)
+
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    earlier_id = crash_node("u01.b1")
+    hosts.kill_host("a")
+    wait_for_run(hosts, 2)
+    later_id = crash_node("u01.b2")
+    assert "no fault with id" in run_peerex("clear", "--id", earlier_id, "--directory", "b", expected_status=2).stderr
+    assert "crash u01.b2" in run_peerex("clear", "--id", later_id, "--directory", "b").stdout
+
+
+def test_down_on_a_host_that_stopped_alone_does_not_call_the_plant_stopped(hosts):
+    def run_down(name):
+        return subprocess.run([PROGRAM, "down", "--directory", name], capture_output=True, text=True).stdout
+
+    hosts.start_hosts(*SHARES)
+    wait_for_run(hosts)
+    hosts.processes["d"].terminate()
+    hosts.processes["d"].wait(TIMEOUT_S)
+    assert "Other hosts may still run the plant" in run_down("d")
+    stop_plant(hosts)
+    assert run_down("c").endswith("has already stopped.\n")

@@ -14,7 +14,8 @@ from background import read_replay_events
 from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
 from program import run_peerex, wait_until, write_scenario
 from running_plant import OPENER
-from test_distributed_host_faults import TIMEOUT_S, list_states, read_spools, stop_plant, wait_for_run, write_spools
+from test_distributed_host_faults import (TIMEOUT_S, list_states, read_spools, spool_record, stop_plant, wait_for_run,
+                                          write_spools)
 
 SHARES_WITH_ONE_ARCHIVE_HOST = {**SHARES, "c": "racks = [3]", "d": 'racks = [4]\nnodes = ["archive1", "archive2"]'}
 SHARES_WITH_ARCHIVE_ON_SIMULATOR = {
@@ -56,6 +57,16 @@ def spool_records(load, trigger_count):
         advance_plant(load, 200)
 
 
+def archive_all_slots(load, directory):
+    """Returns the spools that `directory` had before their records were archived."""
+    spool_records(load, SPOOL_SLOT_COUNT)
+    wait_until(lambda: count_whole_spools("b/operator/spools") == 6 * SPOOL_SLOT_COUNT, TIMEOUT_S)
+    stale_files = read_spools(directory)
+    run_peerex("clear", "--directory", "b")
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    return stale_files
+
+
 def wait_for_settled_records(name):
     paths = [Path(directory, "operator/settled.bin") for directory in ("a", name)]
     wait_until(lambda: all(map(Path.exists, paths)) and paths[0].read_bytes() == paths[1].read_bytes(), TIMEOUT_S)
@@ -79,14 +90,22 @@ def test_spool_is_on_two_other_hosts_before_its_sensor_has_written_it(hosts):
 def test_files_of_archived_records_do_not_displace_a_new_spool(hosts, location):
     hosts.start_hosts(*SHARES)
     load = wait_for_run(hosts)
-    spool_records(load, SPOOL_SLOT_COUNT)
-    wait_until(lambda: count_whole_spools("b/operator/spools") == 6 * SPOOL_SLOT_COUNT, TIMEOUT_S)
-    stale_files = read_spools("a/nodes" if location == "b/nodes" else location)
-    run_peerex("clear", "--directory", "b")
-    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    stale_files = archive_all_slots(load, "a/nodes" if location == "b/nodes" else location)
     spool_records(load, 1)
     wait_until(lambda: count_whole_spools("b/operator/spools") == 6, TIMEOUT_S)
     write_spools(location, stale_files)
+    hosts.kill_host("a")
+    wait_for_run(hosts, 2, 1000)
+    assert list_states(load) == ["complete"] * 6 * (SPOOL_SLOT_COUNT + 1)
+
+
+def test_files_of_newer_archived_records_do_not_displace_an_older_spool(hosts):
+    load, _ = spool_record(hosts)
+    older_files = read_spools("b/operator/spools")
+    inject_fault("crash", "u01.s?", "disk=empty", "duration_ms=10")
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    advance_plant(load, 300)
+    write_spools("b/operator/spools", {**archive_all_slots(load, "b/operator/spools"), **older_files})
     hosts.kill_host("a")
     wait_for_run(hosts, 2, 1000)
     assert list_states(load) == ["complete"] * 6 * (SPOOL_SLOT_COUNT + 1)

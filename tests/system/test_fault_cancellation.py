@@ -90,6 +90,17 @@ def test_cancellation_for_another_run_ends_nothing():
         assert plant.send_request(path, {"first_cycle": reply["first_cycle"]})[1]["faults"][0]["cancelled"]
 
 
+def test_id_from_before_a_restart_ends_no_fault():
+    earlier_ids = []
+    for _ in range(3):
+        with start_plant(*SMALL_PLANT) as plant:
+            _, reply = plant.send_request("faults", {"type": "crash", "target": "u01.c1", "at_ms": 9_000_000})
+            for earlier_id in earlier_ids:
+                assert "no fault with id" in plant.run_command("clear", "--id", earlier_id, expected_status=2).stderr
+            assert "crash u01.c1" in plant.run_command("clear", "--id", reply["id"]).stdout
+            earlier_ids.append(reply["id"])
+
+
 def test_future_events_of_the_scenario_do_not_count_against_requests():
     scenario = write_scenario("""duration_ms = 9000000
         event = [{ at_ms = 8000000, type = "pause", target = "u01.b?", duration_ms = 1, repeat_count = 2100, \

@@ -275,6 +275,30 @@ def test_backup_that_is_unpacked_over_the_directory_repeats_no_cycle():
     assert tomllib.loads(Path("plant/replay.toml").read_text())["timing"]["first_cycle"] > later_cycle
 
 
+@pytest.mark.parametrize("later_files", ["archive?/records/*", "archive?/index.bin", "u01.s?/spool*.bin"])
+def test_backup_that_is_unpacked_over_runs_of_release_0_2_0_repeats_no_trigger_cycle(later_files):
+    run_plant_once()
+    Path("plant").rename("backup")
+    later_cycle = 10**13
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", f"timing.first_cycle={later_cycle}") as plant:
+        # The sensors keep their spools for this archive.
+        plant.inject_fault("pause", "archive2")
+        plant.inject_fault("trigger_record", "u01")
+        plant.wait_for_records("u01", 6)
+        plant.run_command("down")
+    for path in Path("plant/nodes").glob(later_files):
+        os.renames(path, "backup" / path.relative_to("plant"))
+    shutil.rmtree("plant")
+    Path("backup").rename("plant")
+    # That release writes no marker.
+    next(Path("plant/operator").glob("cycle_limit.*")).unlink()
+    Path("plant/nodes/archive1/records").mkdir(exist_ok=True)
+    Path(f"plant/nodes/archive1/records/notes_{2 * later_cycle}.txt").touch()
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(100)
+    assert later_cycle < tomllib.loads(Path("plant/replay.toml").read_text())["timing"]["first_cycle"] < 2 * later_cycle
+
+
 def test_force_removes_the_marker_of_an_earlier_run():
     arguments = ["run", write_scenario("duration_ms = 100\nplant.unit_count = 1"), "--output", "run"]
     run_peerex(*arguments)

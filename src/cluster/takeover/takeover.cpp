@@ -94,6 +94,7 @@ HostReport Takeover::make_report() const {
           .first_run = first_run_,
           .stop_request_age_ns = has_stopped() ? now_ns_ - stop_request_ns_.value_or(now_ns_) : 0,
           .marked_cycle_limit = options_.marked_cycle_limit,
+          .identifier = state_.identifier,
           .can_simulate = can_simulate() && !has_newest_run_stalled(),
           .has_stopped = has_stopped()};
 }
@@ -282,7 +283,10 @@ void Takeover::restore_forgotten_checks(ClusterState& state) const {
 
 void Takeover::append_run(ClusterState& state, Cycle clock_cycle) const {
   Cycle cycle_limit = std::max(options_.marked_cycle_limit, state.runs.empty() ? 0 : state.runs.back().cycle_limit);
-  for (const auto& [host, report] : reports_) cycle_limit = std::max(cycle_limit, report.marked_cycle_limit);
+  for (const auto& [host, report] : reports_) {
+    if (report.identifier == state.identifier || report.identifier == 0)
+      cycle_limit = std::max(cycle_limit, report.marked_cycle_limit);
+  }
   const Cycle first_cycle = std::max(clock_cycle, cycle_limit + kCycleMargin);
   state.runs.push_back({.number = state.get_run_number() + 1,
                         .owner = options_.self,

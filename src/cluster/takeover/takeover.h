@@ -22,6 +22,8 @@ struct HostReport {
   /// The time since this process was asked to stop the plant, once that stop is complete; or 0.
   TimeNs stop_request_age_ns = 0;
   Cycle marked_cycle_limit = 0;
+  /// The identifier of the sender's state, or 0. Another plant's marked_cycle_limit does not count.
+  std::int64_t identifier = 0;
   std::uint32_t can_simulate = 0;
   std::uint16_t has_stopped = 0;
   /// This host receives no datagrams from the report's recipient, and so would count it as a failed owner.
@@ -124,6 +126,8 @@ class Takeover {
   [[nodiscard]] bool has_lost_owner() const;
   /// Returns whether each live peer has learned of the stop, and no other can still be connecting.
   [[nodiscard]] bool have_peers_stopped() const;
+  /// A state with this process's boot id was agreed after its boot, whatever its disk and its peers remember.
+  [[nodiscard]] bool is_registered() const;
   /// Returns whether a state was agreed after this process's boot that lacks nothing of the earlier ones.
   [[nodiscard]] bool has_merged_earlier_states() const {
     return is_registered() && forgotten_checks_.empty() && discarded_states_.empty();
@@ -147,8 +151,6 @@ class Takeover {
   void request_stop();
 
  private:
-  /// A state with this process's boot id was agreed after its boot, whatever its disk and its peers remember.
-  [[nodiscard]] bool is_registered() const;
   [[nodiscard]] bool has_stopped() const;
   [[nodiscard]] bool owns_newest_run() const;
   [[nodiscard]] bool needs_new_run() const;

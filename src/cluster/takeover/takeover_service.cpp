@@ -130,13 +130,14 @@ void TakeoverService::update_takeover(const Decision& decision, const std::vecto
   options_.on_lease(lease_.get_end_ns());
   send_reports(now_ns);
   const std::optional<ClusterState> proposal = takeover_.make_proposal(options_.get_clock_cycle());
+  const bool is_registered = takeover_.is_registered();
   const bool has_merged_earlier_states = takeover_.has_merged_earlier_states();
   lock.unlock();
   change_.notify_all();
 
   if (has_merged_earlier_states) discarded_states_.remove_taken_states();
   update_proposal(proposal, now_ns);
-  if (state) options_.on_state(*state);
+  if (state) options_.on_state(*state, is_registered);
 }
 
 void TakeoverService::receive_reports() {

@@ -16,8 +16,9 @@ class TakeoverService {
     std::vector<HostId> candidates;
     std::int64_t identifier = 0;
     std::function<Cycle()> get_clock_cycle;
-    /// Called on the service's thread with each newly agreed state.
-    std::function<void(const ClusterState&)> on_state;
+    /// Called on the service's thread with each newly agreed state. Before Takeover::is_registered(), it may be another
+    /// plant's.
+    std::function<void(const ClusterState&, bool is_registered)> on_state;
     /// Receives ViewLease::get_end_ns() on the service's thread.
     std::function<void(TimeNs)> on_lease;
     /// The address that this host's gateways were told to listen on, or 0.

@@ -241,9 +241,10 @@ json HostDirectory::inspect_stores() const {
   return {{"boot_states", read_boot_states(get_directory(), plant)}, {"defects", json::array()}};
 }
 
-void HostDirectory::record_exit(int exit_status, std::string_view verdict_text) {
+void HostDirectory::record_exit(int exit_status, std::string_view verdict_text, bool has_stopped_alone) {
   state_.exit_status = exit_status;
   state_.has_finished = true;
+  state_.has_stopped_alone = has_stopped_alone;
   store_or_report_exit(get_directory(), state_, verdict_text);
 }
 

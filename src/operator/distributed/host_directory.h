@@ -43,7 +43,7 @@ class HostDirectory {
   [[nodiscard]] nlohmann::json read_stores(const PlantConfig& plant) const;
   /// Like read_stores() without the defects, for a caller that need not know the agreed identifier.
   [[nodiscard]] nlohmann::json inspect_stores() const;
-  void record_exit(int exit_status, std::string_view verdict_text);
+  void record_exit(int exit_status, std::string_view verdict_text, bool has_stopped_alone);
 
  private:
   [[nodiscard]] nlohmann::json describe_host() const;

@@ -62,7 +62,7 @@ class PlantHost {
         max_event_count_(max_event_count),
         run_(run),
         candidates_(list_candidates(placement_, scenario_.plant.layout)),
-        marked_cycle_limit_(read_marked_cycle_limit(directory_)),
+        marked_cycle_limit_(read_marked_cycle_limit(directory_, scenario_.plant)),
         network_(placement_, self_, host.describe_plant()),
         takeover_(network_, {.state_path = directory_.get_state_directory() / "agreement.bin",
                              .candidates = candidates_,
@@ -100,7 +100,7 @@ class PlantHost {
         timeout_ns_);
     const json runs = describe_own_runs(takeover_.access_takeover(&Takeover::get_state));
     fmt::print("{}", format_runs(runs));
-    if (takeover_.access_takeover(&Takeover::get_task) != HostTask::kExit)
+    if (has_stopped_alone())
       fmt::print("Only host {} has stopped; other hosts may still run the plant.\n", placement_.hosts[self_].name);
     return parse_enum<Verdict>(runs["verdict"].get<std::string>()).value();
   } catch (const std::exception&) {
@@ -111,6 +111,8 @@ class PlantHost {
       network_.end_session(host, network_.get_status(host).session);
     throw;
   }
+
+  [[nodiscard]] bool has_stopped_alone() { return takeover_.access_takeover(&Takeover::get_task) != HostTask::kExit; }
 
  private:
   [[nodiscard]] bool is_leaving() const { return has_stop_signal() || is_stopped_alone_; }
@@ -530,8 +532,9 @@ class PlantHost {
                          host_.get_scenario().plant.timing);
   }
 
-  void store_runs(const ClusterState& state) const {
-    if (!state.runs.empty()) mark_cycle_limit(directory_, std::max(marked_cycle_limit_, state.runs.back().cycle_limit));
+  void store_runs(const ClusterState& state, bool is_registered) const {
+    if (is_registered && !state.runs.empty())
+      mark_cycle_limit(directory_, std::max(marked_cycle_limit_, state.runs.back().cycle_limit));
     try_write(options_,
               [&] { replace_file(directory_.get_path() / "runs.json", describe_own_runs(state).dump(1) + '\n'); });
   }
@@ -594,7 +597,7 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
   PlantHost plant_host(host, options, max_event_count, run);
   const Verdict verdict = plant_host.run_tasks(on_ready);
   const int exit_status = get_exit_status(verdict);
-  host.record_exit(exit_status, format_total_verdict(get_name(verdict)));
+  host.record_exit(exit_status, format_total_verdict(get_name(verdict)), plant_host.has_stopped_alone());
   return exit_status;
 }
 

@@ -100,6 +100,7 @@ PlantState PlantDirectory::read_state() const try {
     host.value("console_addresses", nlohmann::json::array()).get_to(result.endpoints.console_addresses);
   }
   result.has_finished = state.value("has_finished", result.exit_status != PlantState().exit_status);
+  result.has_stopped_alone = state.value("has_stopped_alone", false);
   return result;
 } catch (const nlohmann::json::exception& error) {
   throw InputError("{}: {}", get_state_path().string(), error.what());
@@ -109,6 +110,7 @@ void PlantDirectory::write_state(const PlantState& state) const {
   nlohmann::json document = state;
   document["format_version"] = kStateFormatVersion;
   document["has_finished"] = state.has_finished;
+  if (state.has_stopped_alone) document["has_stopped_alone"] = true;
   const std::string text = fmt::format("{:<{}}\n", document.dump(1), kStateFileBytes - 1);
   overwrite_file(get_state_path(), std::as_bytes(std::span(text)));
 }

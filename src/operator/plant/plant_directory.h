@@ -22,6 +22,8 @@ struct PlantState {
   int exit_status = 3;
   /// False while the latest run goes on, and if it was killed or has failed.
   bool has_finished = false;
+  /// With has_finished: this host of several has ended without an agreed stop, as after SIGTERM.
+  bool has_stopped_alone = false;
 };
 
 /// Makes `content` durable. A file of the same size is overwritten in place, which works on a full disk and which a

@@ -30,7 +30,7 @@ PlantRunner::PlantRunner(const PlantDirectory& directory, Scenario scenario, con
                      directory.get_path().string());
   }
   state_ = resume_directory(directory, scenario_);
-  state_.cycle_limit = std::max(state_.cycle_limit, read_marked_cycle_limit(directory));
+  state_.cycle_limit = std::max(state_.cycle_limit, read_marked_cycle_limit(directory, scenario_.plant));
   scenario_.plant.identifier = find_plant_identifier(directory, scenario_.plant.layout);
   // Limits that exclude a stored setpoint are refused before they replace the stored scenario.
   std::ignore = read_stored_setpoints(directory, scenario_.plant);

@@ -67,7 +67,8 @@ struct FaultFilter {
 
 }  // namespace
 
-FaultSchedule::FaultSchedule(const Scenario& scenario) : plant_(scenario.plant) {
+FaultSchedule::FaultSchedule(const Scenario& scenario)
+    : plant_(scenario.plant), next_id_(plant_.has_used_disks ? plant_.timing.first_cycle : 1) {
   for (const Event& event : scenario.events) {
     if (event.after_acknowledgement.empty() && event.type != EventType::kSetpoint)
       faults_.push_back({event, next_id_++, Stage::kScripted});

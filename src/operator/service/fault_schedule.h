@@ -53,7 +53,8 @@ class FaultSchedule {
   std::vector<Fault> faults_;
   /// The scenario's faults with after_acknowledgement, as text without their start.
   std::multiset<std::string> conditional_events_;
-  std::int64_t next_id_ = 1;
+  /// Starts at the first cycle in each run but a plant's first, so that an id of an earlier run ends no fault.
+  std::int64_t next_id_;
   /// advance() has nothing to do before this time.
   TimeNs next_change_ns_ = kNever;
 };
