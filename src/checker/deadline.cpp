@@ -1,6 +1,7 @@
 #include <cmath>
 #include <unordered_map>
 
+#include "checker/fault_delays.h"
 #include "checker/limits.h"
 #include "checker/promises.h"
 
@@ -78,9 +79,7 @@ class DeadlineChecker {
     Pair& pair = get_pair(failure.sender, failure.receiver);
     const bool is_lost = failure.latency_ns == DeliveryFailure::kLost;
     // An outage drops frames and delays none, so it does not explain a message that arrived late.
-    // Beyond the premise, no healthy pair may be left to show that the network is too slow.
-    const bool is_late_beyond_premise = !is_lost && evidence_.beyond_premise.contains(time_ns);
-    if ((pair.unhealthy.contains(time_ns) && !is_late_beyond_premise) ||
+    if ((pair.unhealthy.contains(time_ns) && (is_lost || explain_delay(pair, time_ns, failure))) ||
         (is_lost &&
          pair.loss_rate.add_loss(evidence_.find_nearest_cycle(time_ns),
                                  station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
@@ -112,8 +111,23 @@ class DeadlineChecker {
     /// The publish times at which the sender or the receiver is unhealthy.
     IntervalSet unhealthy;
     LossRateTest loss_rate;
+    /// Of the late messages that only babble can explain.
+    LossRateTest delay_rate;
     std::string description;
+    std::optional<FaultDelayCursor> fault_delays;
   };
+
+  /// Returns whether the faults of an unhealthy sender or receiver explain a late message, and updates delay_rate.
+  bool explain_delay(Pair& pair, TimeNs time_ns, const DeliveryFailure& failure) {
+    // Beyond the premise, no healthy pair may be left to show that the network is too slow.
+    if (evidence_.beyond_premise.contains(time_ns)) return false;
+    if (!pair.fault_delays) pair.fault_delays.emplace(station_, failure.sender, failure.receiver);
+    const FaultDelay delay = pair.fault_delays->find_delay(time_ns);
+    const double excess_us = to_us(failure.latency_ns - deadline_ns_) - delay.shift_us;
+    return excess_us <= 0 ||
+           (excess_us <= delay.babble_us &&
+            pair.delay_rate.add_loss(evidence_.find_nearest_cycle(time_ns), delay.babble_probability));
+  }
 
   [[nodiscard]] std::string get_name() const { return get_unit_name(evidence_.unit); }
 
@@ -147,14 +161,14 @@ class DeadlineChecker {
     }
     std::string_view topic = layout.get_role(receiver) == NodeRole::kBridge ? "command" : "peer state";
     if (layout.get_role(sender) == NodeRole::kSensor) topic = "sample";
-    IntervalSet unhealthy;
-    for (const NodeId node : {sender, receiver})
-      unhealthy |= evidence_.get_unhealthy(node) - station_.faults.get_node(node).control_unaffected;
-    entry->second = {unhealthy.widen(deadline_ns_, 0),
-
-                     LossRateTest(evidence_.find_next_cycle(station_.window.start_ns)),
-                     fmt::format("{} from {}", topic, layout.get_node_name(sender))};
-    return entry->second;
+    Pair& pair = entry->second;
+    for (const NodeId node : {sender, receiver}) {
+      const IntervalSet unhealthy = evidence_.get_unhealthy(node) - station_.faults.get_node(node).control_unaffected;
+      pair.unhealthy |= unhealthy.widen(deadline_ns_, 0);
+    }
+    pair.loss_rate = pair.delay_rate = LossRateTest(evidence_.find_next_cycle(station_.window.start_ns));
+    pair.description = fmt::format("{} from {}", topic, layout.get_node_name(sender));
+    return pair;
   }
 
   const UnitEvidence& evidence_;

@@ -59,6 +59,14 @@ bool is_control_babble(const Event& event) {
   return event.type == EventType::kBabble && event.traffic_class == TrafficClass::kControl;
 }
 
+std::vector<DeviceId> list_path_links(const LanTopology& topology, NodeId first, NodeId second) {
+  std::vector<DeviceId> links = find_ancestry(topology, first);
+  for (const DeviceId device : find_ancestry(topology, second)) {
+    if (std::erase(links, device) == 0) links.push_back(device);
+  }
+  return links;
+}
+
 std::vector<EventSpan> read_event_spans(const StoredRun& run) {
   const std::vector<Event>& events = run.get_scenario().events;
   std::vector<EventSpan> spans;

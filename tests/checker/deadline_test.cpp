@@ -105,5 +105,35 @@ TEST(Deadline, CountsALateMessageOnALossyPath) {
   EXPECT_EQ(expect_violations(run, {"deadline late fail"}).metrics.max_control_latency_us.value, 542);
 }
 
+TEST(Deadline, ExcusesOnlyTheDelayThatTheFaultOfANodeCanAdd) {
+  // The path has 5 links, each of which takes 12.336 us for the largest frame, and 4 switches.
+  for (const auto& [fault, limit_us] : std::initializer_list<std::pair<const char*, int>>{
+           {"type = 'slow', target = 'u01.s1', delay_us = 30", 430},
+           {"type = 'pause', target = 'u01.s1', duration_ms = 0.03, repeat_count = 21, repeat_interval_ms = 5", 430},
+           {"type = 'slow', target = 'u01.c2', delay_us = 30", 400},
+           {"type = 'clock_error', target = 'u01.s1', offset_us = -20, drift_ppm = -100", 430},
+           {"type = 'clock_error', target = 'u01.c2', offset_us = 20", 400},
+           {"type = 'babble', target = 'u01.c2', traffic_class = 'status', rate_mbit_s = 1000", 461},
+           {"type = 'babble', target = 'u01.s1', rate_mbit_s = 1000", 723}}) {
+    for (int latency_us = std::max(limit_us, 401); latency_us <= limit_us + 1; ++latency_us) {
+      SCOPED_TRACE(fmt::format("{}: {} us", fault, latency_us));
+      SyntheticRun run(fmt::format("event = [{{at_ms = 0, {}}}]", fault));
+      run.add_delivery_failure("u01.s1", "u01.c2", 100.05, latency_us * 1000);
+      EXPECT_EQ(run.write_and_check().get_promise(Promise::kDeadline).verdict,
+                latency_us > limit_us ? Verdict::kFail : Verdict::kPass);
+    }
+  }
+}
+
+TEST(Deadline, RareBabbleDoesNotExcuseADelayInEveryCycle) {
+  for (const auto& [rate_mbit_s, expected] : {std::pair(0.01, Verdict::kFail), std::pair(1.0, Verdict::kPass)}) {
+    SyntheticRun run(
+        fmt::format("event = [{{at_ms = 0, type = 'babble', target = 'u01.s1', rate_mbit_s = {}}}]", rate_mbit_s));
+    for (int time_ms = 100; time_ms < 300; ++time_ms)
+      run.add_delivery_failure("u01.s1", "u01.c2", time_ms + 0.05, 410'000);
+    EXPECT_EQ(run.write_and_check().get_promise(Promise::kDeadline).verdict, expected);
+  }
+}
+
 }  // namespace
 }  // namespace peerex

@@ -109,6 +109,13 @@ def test_request_within_the_band_of_its_mode_may_be_in_flight_at_the_end(mode, v
     ("u01.c*", "?.rack?/up", 'type = "slow", delay_us = 1, duration_ms = 10, repeat_count = 100, '
      'repeat_interval_ms = 10', "deadline", "outside"),
     ("u01.s1", "u01.s1/?", 'type = "disk_fault", mode = "full"', "deadline", "fail"),
+    *((node, f"{node}/?", fault, "deadline", "fail") for node in ["u01.s1", "u01.c2", "u01.b3"] for fault in [
+        'type = "slow", delay_us = 1', 'type = "clock_error", offset_us = 2', 'type = "isolate", from = "u01.c1"',
+        'type = "babble", rate_mbit_s = 0.01', 'type = "babble", traffic_class = "status", rate_mbit_s = 10']),
+    ("u01.s1", "u01.s1/?", 'type = "slow", delay_us = 1, duration_ms = 0.01, repeat_count = 1000, '
+     'repeat_interval_ms = 1', "deadline", "fail"),
+    *((node, f"{node}/?", 'type = "pause", duration_ms = 0.001, repeat_count = 100, repeat_interval_ms = 10',
+       "deadline", "fail") for node in ["u01.s1", "u01.b3"]),
     ("u01.b3", "u01.b3/?", 'type = "isolate", from = "archive1"', "freshness", "fail"),
     ("u01.b3", "u01.b3/?", 'type = "clock_error", drift_ppm = 0.1', "freshness", "fail")])
 def test_fault_that_delays_no_message_does_not_excuse_a_slow_link(target, link, fault, promise, verdict):
