@@ -4,9 +4,7 @@ import pytest
 from program import run_peerex, write_scenario
 
 
-@pytest.mark.parametrize("request_count", [1, 4, pytest.param(8, marks=[
-    pytest.mark.known_bug,
-    pytest.mark.xfail(strict=True, reason="journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md")])])
+@pytest.mark.parametrize("request_count", [1, 4, 8, 30])
 def test_simultaneous_requests_for_all_units_are_acknowledged(request_count):
     events = [f'{{at_ms = 300, type = "setpoint", target = "u*", value_pu = 1.002, request_id = "raise{index}", '
               'gateway = "gateway1"}' for index in range(request_count)]

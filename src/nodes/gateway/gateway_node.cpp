@@ -29,7 +29,8 @@ GatewayNode::GatewayNode(const BootContext& context)
       core_(context),
       monitor_(context, core_),
       queues_(context.plant.layout.unit_count,
-              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)) {
+              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)),
+      reply_load_(context.plant, node_) {
   for (UnitId unit = 0; unit < context.plant.layout.unit_count; ++unit)
     poll_limiters_.emplace_back(get_max_idle_delay_cycles(context.plant, node_, unit));
   if (context.disk.has_unreadable_file()) core_.set_alarm(Alarm::kStoreDamaged, context.node, true);
@@ -84,8 +85,13 @@ void GatewayNode::send_polls() {
     const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_,
                                                                 poll_limiters_[unit].get_queueing_cycles());
     get_version_store().raise_version(unit, queues_[unit].get_last_version());
-    if (queues_[unit].is_empty() && !is_poll_due) continue;
-    if (!queues_[unit].is_empty() && !poll_limiters_[unit].admit_poll(now_)) continue;
+    if (queues_[unit].is_empty()) {
+      reply_load_.remove_poll(unit);
+      if (!is_poll_due) continue;
+    } else {
+      reply_load_.set_poll(unit, items.size());
+      if (!poll_limiters_[unit].admit_poll(now_, reply_load_.get_min_period_cycles(unit))) continue;
+    }
     Writer<SetpointPoll>(core_.get_participant())
         .write_with_tail(
             header, encode_items(items),

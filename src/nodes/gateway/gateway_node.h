@@ -3,6 +3,7 @@
 #include "nodes/common/node_core.h"
 #include "nodes/gateway/plant_monitor.h"
 #include "nodes/gateway/poll_rate_limiter.h"
+#include "nodes/gateway/reply_load.h"
 #include "nodes/gateway/request_queue.h"
 
 namespace peerex {
@@ -39,6 +40,7 @@ class GatewayNode final : public Node {
   /// Indexed by UnitId.
   std::vector<RequestQueue> queues_;
   std::vector<PollRateLimiter> poll_limiters_;
+  ReplyLoad reply_load_;
   /// Not yet reported. Bounded, because a step reports more results than it can accept requests.
   std::vector<ClientReply> results_;
 };

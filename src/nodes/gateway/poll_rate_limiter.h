@@ -21,12 +21,14 @@ class PollRateLimiter {
     period_cycles_ = std::clamp<std::int64_t>(now - poll_number - max_idle_delay_cycles_ + 1, 1, kMaxPeriodCycles);
   }
 
-  /// Returns how long the latest reply has waited in queues, up to a limit.
-  [[nodiscard]] std::int64_t get_queueing_cycles() const { return period_cycles_ - 1; }
+  /// Returns how long the latest reply has waited in queues or a poll can wait for admission, up to a limit.
+  [[nodiscard]] std::int64_t get_queueing_cycles() const { return std::max(period_cycles_, min_period_cycles_) - 1; }
 
-  /// Returns whether a poll may be sent, and if so, counts it as sent.
-  [[nodiscard]] bool admit_poll(std::int64_t now) {
-    if (now - last_poll_number_ < period_cycles_) return false;
+  /// Returns whether a poll may be sent, and if so, counts it as sent. `min_period_cycles` applies before any reply has
+  /// shown a delay.
+  [[nodiscard]] bool admit_poll(std::int64_t now, std::int64_t min_period_cycles) {
+    min_period_cycles_ = std::min(min_period_cycles, kMaxPeriodCycles);
+    if (now - last_poll_number_ <= get_queueing_cycles()) return false;
     if (now - last_poll_number_ > kMaxPeriodCycles) period_cycles_ = 1;
     last_poll_number_ = now;
     return true;
@@ -38,6 +40,7 @@ class PollRateLimiter {
 
   std::int64_t max_idle_delay_cycles_;
   std::int64_t period_cycles_ = 1;
+  std::int64_t min_period_cycles_ = 1;
   std::int64_t last_poll_number_ = 0;
   std::int64_t answered_poll_number_ = 0;
 };
