@@ -12,6 +12,10 @@ deleted the file.
 `request_id_expired` for an older id of the file that the table lacked. The file also remains for units that are converted later.
 The scripted requests of `run` with `initial_state` pass no front end, and see only the ids in the stores.
 
+**Early eviction.** The other units' ids also leave a converted store full. In a trial with 16,000 of them and 500 new ids, the retry stayed
+`request_id_expired` after this release's conversion. After that of release 0.2.0 it replaced a newer setpoint; see
+`store-filled-by-earlier-upgrade-evicts-ids-early.md`.
+
 **Cost.** Up to 4 MB on disk and in memory in an upgraded plant. An id that is expired for a unit stays so.
 
 **Test.** `tests/system/test_expired_request_ids.py`.

@@ -39,6 +39,21 @@ def test_upgrade_keeps_an_expired_id_behind_more_ids_than_a_store_holds():
             assert plant.send_request("units/u02/setpoint", request)[0] == 200
 
 
+def test_new_ids_do_not_evict_an_expired_id_from_a_store_that_release_0_2_0_filled():
+    # That release converted plant_version_2.tar.xz with 16,199 more ids of other units, and bound "evicted" for u02.
+    with tarfile.open(Path(__file__).with_name("plant_upgraded_by_release_0_2_0.tar.xz")) as archive:
+        archive.extractall()
+    for _ in range(2):
+        with start_plant("--jobs", 1) as plant:
+            for index in range(30):
+                assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.004, "request_id": f"new{index}"})[0] == 200
+            request = {"value_pu": 1.001, "request_id": "evicted"}
+            assert plant.send_request(SETPOINT_PATH, request)[1].get("reason") == "request_id_expired"
+            assert plant.send_request("units/u02/setpoint", request)[1]["version"] == 57584194327488
+            bound_request = {"value_pu": 1.003, "request_id": "replaced"}
+            assert plant.send_request(SETPOINT_PATH, bound_request)[1]["version"] == 57581162170144
+
+
 @pytest.mark.parametrize("gateway_count", [1, 2])
 def test_upgrade_keeps_the_expired_ids_if_it_changes_the_gateway_count(gateway_count):
     with tarfile.open(Path(__file__).with_name("plant_version_2.tar.xz")) as archive:

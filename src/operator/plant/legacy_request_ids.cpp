@@ -22,7 +22,7 @@ std::vector<LegacyRequestId> read_legacy_request_ids(const PlantDirectory& direc
 }
 
 LegacyRequestIds::LegacyRequestIds(const PlantDirectory& directory) : ids_(read_legacy_request_ids(directory)) {
-  std::ranges::sort(ids_, {}, [](const LegacyRequestId& id) { return std::pair(id.request_key, id.cycle); });
+  std::ranges::sort(ids_);
   const std::filesystem::path path = get_tables_path(directory);
   if (!exists(path)) return;
   try {
@@ -31,6 +31,18 @@ LegacyRequestIds::LegacyRequestIds(const PlantDirectory& directory) : ids_(read_
     throw InputError("{}: {}; delete the file to forget the request ids from before the upgrade", path.string(),
                      error.what());
   }
+}
+
+void LegacyRequestIds::add_ids(const PlantDirectory& directory, std::span<const LegacyRequestId> ids) {
+  const std::size_t previous_count = ids_.size();
+  ids_.insert(ids_.end(), ids.begin(), ids.end());
+  std::ranges::sort(ids_);
+  ids_.erase(std::ranges::unique(ids_).begin(), ids_.end());
+  if (ids_.size() == previous_count) return;
+  std::vector<LegacyRequestId> listed_ids = ids_;
+  std::ranges::stable_sort(listed_ids, {}, &LegacyRequestId::cycle);
+  replace_file_durably(directory.get_request_ids_path(),
+                       {reinterpret_cast<const char*>(listed_ids.data()), std::span(listed_ids).size_bytes()});
 }
 
 void LegacyRequestIds::add_table(const PlantDirectory& directory, UnitId unit, LegacyTable table) {

@@ -12,6 +12,8 @@ namespace peerex {
 struct LegacyRequestId {
   std::uint64_t request_key;
   Cycle cycle;
+
+  auto operator<=>(const LegacyRequestId&) const = default;
 };
 
 /// What a unit's full request table of format version 1 or 2 held when it was converted.
@@ -35,6 +37,9 @@ class LegacyRequestIds {
   /// Throws InputError if the file of the tables is invalid.
   explicit LegacyRequestIds(const PlantDirectory& directory);
 
+  /// Adds `ids` to the file, durably.
+  void add_ids(const PlantDirectory& directory, std::span<const LegacyRequestId> ids);
+  [[nodiscard]] bool has_table(UnitId unit) const { return tables_.contains(unit); }
   /// Makes the table durable. Does nothing if the unit has one, as when an interrupted conversion is repeated.
   void add_table(const PlantDirectory& directory, UnitId unit, LegacyTable table);
   /// O(log(id count)).

@@ -42,7 +42,7 @@ class PlantDirectory {
   [[nodiscard]] std::filesystem::path get_token_path() const { return get_state_directory() / "token"; }
   /// Exists only if the directory holds one host's share of a plant on several.
   [[nodiscard]] std::filesystem::path get_host_path() const { return get_state_directory() / "host.json"; }
-  /// Only earlier releases write this file.
+  /// Lists only ids from before store format version 3; see legacy_request_ids.h.
   [[nodiscard]] std::filesystem::path get_request_ids_path() const { return get_state_directory() / "request-ids.v1"; }
   /// The records that are lost as not_archived, in the format of an archive's index.
   [[nodiscard]] std::filesystem::path get_unarchived_index_path() const {

@@ -113,6 +113,29 @@ void add_expired_ids(std::span<const LegacyRequestId> ids, std::map<std::uint64_
   }
 }
 
+/// Release 0.2.0 deleted the file of the ids, and kept them only in stores, from which the next new ids can evict them.
+void recover_expired_ids(const PlantDirectory& directory, const Layout& layout, UnitId unit, LegacyRequestIds& ids) {
+  LegacyTable table;
+  std::vector<LegacyRequestId> expired_ids;
+  std::vector<std::uint64_t> bound_keys;
+  for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+    const auto store = decode_store(read_store_file(directory, get_store_path(directory, layout, unit, index)));
+    if (!store) continue;
+    for (const Binding& binding : store->bindings) {
+      if (binding.content_hash == kExpiredContentHash) {
+        expired_ids.push_back({binding.request_key, static_cast<Cycle>(binding.version / kVersionsPerCycle)});
+        table.first_cycle = std::max(table.first_cycle, expired_ids.back().cycle + 1);
+      } else {
+        bound_keys.push_back(binding.request_key);
+      }
+    }
+  }
+  if (expired_ids.empty()) return;
+  table.request_keys.insert(bound_keys.begin(), bound_keys.end());
+  ids.add_ids(directory, expired_ids);
+  ids.add_table(directory, unit, std::move(table));
+}
+
 }  // namespace
 
 std::optional<LegacyStore> decode_legacy_store(ByteView file) {
@@ -145,6 +168,7 @@ LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
     if (auto table = describe_full_table(merge_tables(read_legacy_stores(directory, plant.layout, unit)), listed_ids))
       ids.add_table(directory, unit, std::move(*table));
+    if (!ids.has_table(unit)) recover_expired_ids(directory, plant.layout, unit, ids);
   }
   return ids;
 }

@@ -24,7 +24,7 @@ struct LegacyStore {
                                                      const std::filesystem::path& path);
 
 /// Records the full request tables of format version 1 or 2, and returns the ids that have expired from them or from
-/// those of earlier calls. Call it before migrate_stores().
+/// those of earlier calls, or that a converted store marks as expired. Call it before migrate_stores().
 [[nodiscard]] LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const PlantConfig& plant);
 
 /// Rewrites each store of format version 1 or 2 in the present format, with the request ids of its table and as many
