@@ -8,8 +8,9 @@ referred to a verdict that did not exist.
 **Fix.** If there is no exit report and the stored state is unfinished, `down` says that there is no verdict. On a host, it adds that the others may
 still run the plant, and that `down` must be repeated on one of them. This also covers a host that is killed before or during `down`.
 
-**Not fixed.** Such a host still cannot stop the others. The finder also saw once that `down` on a healthy host gives no verdict while the
-simulator's disk fails; that was not investigated.
+**Not fixed.** Such a host still cannot stop the others. If it simulates, it exits at the first agreement, such as that of a `down` on a healthy host.
+As after any loss of that host, the others report its unchecked history as `no_verdict`, and exit with 3:
+`test_failed_disk_of_the_simulator_counts_as_the_loss_of_its_host`.
 
 **Cost.** None.
 

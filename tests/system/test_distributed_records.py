@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urljoin
 
 import pytest
 from background import read_replay_events
@@ -368,11 +369,12 @@ def test_record_that_takes_over_4_s_to_copy_between_hosts_is_downloaded():
             assert download.result() == content
 
 
-@pytest.mark.parametrize("archive", ["c/nodes/archive2", "d/nodes/archive1"])
-def test_at_most_one_download_waits_for_a_hung_file_if_the_other_archive_has_the_record(hosts, archive):
+def hang_record_file(hosts, archive):
+    """Starts the plant, and replaces a record file of `archive` by a FIFO. Returns its URL on host b and its bytes."""
     hosts.start_hosts(*SHARES)
     load = wait_for_run(hosts)
-    archive_record()
+    inject_fault("trigger_record", "u01")
+    wait_until(lambda: len(list(Path().glob("[bcd]/nodes/archive?/records/*.cfg"))) == 12, TIMEOUT_S)
     advance_plant(load, 300)
     inject_fault("pause", "archive*")
     advance_plant(load, 100)
@@ -380,11 +382,32 @@ def test_at_most_one_download_waits_for_a_hung_file_if_the_other_archive_has_the
     content = path.read_bytes()
     path.unlink()
     os.mkfifo(path)
-    url = f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{path.name}"
+    return f"http://127.0.0.3:{hosts.http_port + 1}/api/v1/records/{path.name}", content
+
+
+@pytest.mark.parametrize("archive", ["c/nodes/archive2", "d/nodes/archive1"])
+def test_at_most_one_download_waits_for_a_hung_file_if_the_other_archive_has_the_record(hosts, archive):
+    url, content = hang_record_file(hosts, archive)
     if archive.endswith("1"):
         assert OPENER.open(url, timeout=TIMEOUT_S).read() == content
     # The copy of the hung file would fail only after 10 s.
     assert OPENER.open(url, timeout=9.5).read() == content
+
+
+def test_second_download_does_not_wait_for_a_hung_file_if_the_other_archive_is_local():
+    shares = {**SHARES, "b": 'racks = [2]\nnodes = ["gateway2", "archive2"]', "c": "racks = [3]"}
+    with prepare_hosts(shares, uses_proxy=False) as hosts:
+        # The wait for the hung file would end early if load made host d count as failed.
+        hosts.failure_timeout_ms = 10_000
+        url, content = hang_record_file(hosts, "d/nodes/archive1")
+        assert OPENER.open(url, timeout=TIMEOUT_S).read() == content
+        # Below the gateway's timeouts, of 4 s for an index and 10 s for a record file.
+        assert OPENER.open(url, timeout=3.5).read() == content
+        # A record that is damaged in the local archive still comes from the other one.
+        path = next(path for path in Path("b/nodes/archive2/records").glob("*.dat") if path.name not in url)
+        content = path.read_bytes()
+        path.write_bytes(content[::-1])
+        assert OPENER.open(urljoin(url, path.name), timeout=TIMEOUT_S).read() == content
 
 
 def test_records_stay_listed_if_their_only_archive_is_lost_with_the_simulator():

@@ -183,6 +183,20 @@ def test_down_on_a_host_with_a_failed_disk_reports_that_the_plant_may_still_run(
         assert "has no verdict" in output and "Other hosts may still run the plant" in output
 
 
+def test_failed_disk_of_the_simulator_counts_as_the_loss_of_its_host(failure_flag):
+    shares = {"plant" if name == "a" else name: share for name, share in SHARES.items()}
+    with prepare_hosts(shares) as hosts:
+        hosts.failure_timeout_ms = 2000
+        hosts.start_hosts(*shares)
+        wait_for_setpoint("b", 1.002)
+        failure_flag.touch()
+        run_peerex("down", "--directory", "b", expected_status=3)
+        assert [process.wait(TIMEOUT_S) for process in hosts.processes.values()] == [3] * len(shares)
+        assert "Verdict since `up`: no_verdict" in Path("b.log").read_text()
+        assert "the host has not checked this history" in Path("b.log").read_text()
+        assert "agreement.bin" in Path("plant.log").read_text()
+
+
 @pytest.mark.parametrize("node_directory", ["a/nodes/u01.c1", "b/nodes/u01.c2"])
 def test_host_starts_with_an_unreadable_controller_directory(unprivileged_program, node_directory):
     def run_plant(value_pu):

@@ -105,6 +105,26 @@ def test_listings_that_arrive_during_a_read_of_the_indices_share_the_next_read()
         assert [connection.getresponse().status for connection in others] == [200] * 8
 
 
+def test_abandoned_downloads_do_not_lock_out_other_clients():
+    with start_plant(*SMALL_PLANT) as plant, ExitStack() as stack:
+        def request_download():
+            connection = stack.enter_context(closing(HTTPConnection("127.0.0.1", plant.http_port, timeout=TIMEOUT_S)))
+            connection.request("GET", "/api/v1/records/u01_s1_1.dat")
+            # The gateway's event loop has read that request once it has answered a later one.
+            plant.fetch_json("status")
+            return connection
+
+        index_path = Path("plant/operator/unarchived.bin")
+        os.mkfifo(index_path)
+        waiting_connections = [request_download() for _ in range(3)]
+        with index_path.open("wb"):
+            for _ in range(200):
+                request_download().close()
+            assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[0] == 200
+            index_path.unlink()
+        assert [connection.getresponse().status for connection in waiting_connections] == [404] * 3
+
+
 def test_damaged_files_are_never_served_and_are_repaired():
     _, files = store_records()
     paths = sorted(Path("plant/nodes/archive1/records").iterdir())

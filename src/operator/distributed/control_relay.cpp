@@ -107,7 +107,8 @@ std::string ControlRelay::route_request(json request, FileDescriptor& connection
   const std::optional<Simulator> simulator = callbacks_.find_simulator();
   if (!simulator) throw std::runtime_error("no host simulates the plant now; see operator/log");
   if (command == SimulatorCommand::kFetchRecords)
-    return format_json(callbacks_.fetch_records(request.at("name"), simulator->host));
+    return format_json(
+        callbacks_.fetch_records(request.at("name"), simulator->host, request.value("may_skip_copy", false)));
   // A gateway of an ended run can still be alive, as on a host that was frozen.
   if (request.value("run", simulator->run_number) != simulator->run_number)
     throw std::runtime_error("this gateway's run has ended; nothing was changed");

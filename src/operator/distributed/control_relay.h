@@ -39,7 +39,7 @@ class ControlRelay {
     std::function<std::optional<Simulator>()> find_simulator;
     std::function<void()> stop_plant;
     /// See RecordCache::fetch_for_gateway().
-    std::function<nlohmann::json(const std::string& name, HostId owner)> fetch_records;
+    std::function<nlohmann::json(const std::string& name, HostId owner, bool may_skip_copy)> fetch_records;
   };
 
   /// The references outlive the relay.

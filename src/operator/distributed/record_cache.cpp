@@ -63,13 +63,18 @@ RecordCache::RecordCache(const PlantDirectory& directory, const PlantConfig& pla
   }
 }
 
-json RecordCache::fetch_for_gateway(const std::string& name, HostId owner) {
+json RecordCache::fetch_for_gateway(const std::string& name, HostId owner, bool may_skip_copy) {
+  const std::size_t first_index = first_archive_index_;
   bool has_intact_copy = false;
-  const auto is_selected = [&](const std::string& other, Cycle, bool) { return other == name && !has_intact_copy; };
+  bool has_skipped_copy = false;
+  const auto is_selected = [&](const std::string& other, Cycle, bool) {
+    if (other != name || has_intact_copy) return false;
+    has_skipped_copy = may_skip_copy && archives_[first_index % archives_.size()].host == self_;
+    return !has_skipped_copy;
+  };
   // This thread must not read the files of a local archive, which can hang.
   const bool verifies_copy = !name.empty() && std::ranges::count(archives_, self_, &Archive::host) == 0;
   std::vector<std::string> sources;
-  const std::size_t first_index = first_archive_index_;
   for (std::size_t offset = 0; offset < archives_.size(); ++offset) {
     if (verifies_copy && offset > sources.size())
       has_intact_copy = RecordIndex(directory_, plant_).read_record_file(name + ".dat").has_value();
@@ -87,8 +92,10 @@ json RecordCache::fetch_for_gateway(const std::string& name, HostId owner) {
                                    directory_.get_unarchived_index_path()) == FetchResult::kFailed) {
     sources.emplace_back("simulator");
   }
-  if (sources.empty()) return json::object();
-  return {{"unavailable_sources", sources}, {"available_archive_count", archive_count}};
+  json reply = json::object();
+  if (!sources.empty()) reply = {{"unavailable_sources", sources}, {"available_archive_count", archive_count}};
+  if (has_skipped_copy) reply["has_skipped_copy"] = true;
+  return reply;
 }
 
 bool RecordCache::fetch_for_checker(Cycle first_cycle, Cycle compared_cycle,

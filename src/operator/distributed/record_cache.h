@@ -13,8 +13,9 @@ class RecordCache {
               HostCalls& calls, const SpoolSender& spool_sender);
 
   /// Copies each archive's index, the list of unarchived records from `owner`, and the complete record `name` unless
-  /// that is empty. Returns the reply to SimulatorCommand::kFetchRecords.
-  [[nodiscard]] nlohmann::json fetch_for_gateway(const std::string& name, HostId owner);
+  /// that is empty. Returns the reply to SimulatorCommand::kFetchRecords. With `may_skip_copy`, the record is not
+  /// copied if the archive that is asked first is on this host. The reply then has `has_skipped_copy`.
+  [[nodiscard]] nlohmann::json fetch_for_gateway(const std::string& name, HostId owner, bool may_skip_copy);
   /// Copies the complete records whose trigger is at `first_cycle` or later, and compares the existing copies from
   /// `compared_cycle` on with their originals. Marks each archive for which that fails, and each whose host is then not
   /// `is_in_run`. Returns false if a copy has failed. Throws std::system_error.

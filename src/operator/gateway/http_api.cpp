@@ -77,24 +77,37 @@ std::size_t parse_count(std::string_view key, std::string_view text) {
   return count;
 }
 
+/// Throws if accept_connections() has closed the connection during the wait.
+Awaitable<std::shared_ptr<void>> acquire_request_lock(const HttpCall& call, CoroutineMutex& mutex) {
+  call.connection.is_queued = true;
+  std::shared_ptr<void> lock = co_await mutex.acquire_lock();
+  call.connection.is_queued = false;
+  if (!call.connection.stream.socket().is_open())
+    throw HttpError(HttpStatus::service_unavailable, "the client has closed the connection");
+  co_return lock;
+}
+
 /// In a plant on several hosts, copies the archives' indices here, and the record `name` unless that is empty.
 /// Returns `unavailable_sources` and `available_archive_count`, or an empty object if every copy is current.
-Awaitable<json> fetch_records(FrontEnd& front_end, std::string name) {
+/// For `may_skip_copy`, see RecordCache::fetch_for_gateway().
+Awaitable<json> fetch_records(const HttpCall& call, std::string name, bool may_skip_copy = false) {
+  FrontEnd& front_end = call.front_end;
   if (front_end.get_options().run_number == 0) co_return json::object();
   // Concurrent copies of records would share the link, and all exceed their timeouts.
   std::shared_ptr<void> lock;
-  if (!name.empty()) lock = co_await front_end.get_record_copy_mutex().acquire_lock();
-  json arguments{{"name", name}};
+  if (!name.empty()) lock = co_await acquire_request_lock(call, front_end.get_record_copy_mutex());
+  json arguments{{"name", name}, {"may_skip_copy", may_skip_copy}};
   co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }
 
 /// Reads the indices and calls `visit`, both in a worker thread. All requests that wait when a read starts share its
 /// result, so that a backlog costs one read.
-Awaitable<void> visit_record_index(const FrontEnd& front_end, std::function<void(const RecordIndex&)> visit) {
+Awaitable<void> visit_record_index(const HttpCall& call, std::function<void(const RecordIndex&)> visit) {
+  const FrontEnd& front_end = call.front_end;
   thread_local std::shared_ptr<std::optional<RecordIndex>> next_index;
   if (!next_index) next_index = std::make_shared<std::optional<RecordIndex>>();
   const auto shared_index = next_index;
-  const std::shared_ptr<void> lock = co_await record_index_mutex.acquire_lock();
+  const std::shared_ptr<void> lock = co_await acquire_request_lock(call, record_index_mutex);
   if (shared_index == next_index) next_index.reset();
   const std::function<void()> task = [&] {
     std::optional<RecordIndex>& index = *shared_index;
@@ -110,20 +123,25 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   const std::size_t offset = query.contains("offset") ? parse_count("offset", query.at("offset")) : 0;
   const std::size_t limit = query.contains("limit") ? parse_count("limit", query.at("limit")) : kMaxRecordPageSize;
   if (limit > kMaxRecordPageSize) throw InputError("limit: expected at most {}, got {}", kMaxRecordPageSize, limit);
-  const json failures = co_await fetch_records(front_end, std::string());
+  const json failures = co_await fetch_records(call, std::string());
   json page;
   const auto read_page = [&](const RecordIndex& index) { page = index.list_records(unit, offset, limit); };
-  co_await visit_record_index(front_end, read_page);
+  co_await visit_record_index(call, read_page);
   page.update(failures);
   co_return make_json_response(page);
 }
 
 Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string& file_name = call.argument;
-  const json failures = co_await fetch_records(call.front_end, std::filesystem::path(file_name).stem());
+  const std::string record_name = std::filesystem::path(file_name).stem();
+  json failures = co_await fetch_records(call, record_name, /*may_skip_copy=*/true);
   std::optional<std::string> content;
   const auto read_content = [&](const RecordIndex& index) { content = index.read_record_file(file_name); };
-  co_await visit_record_index(call.front_end, read_content);
+  co_await visit_record_index(call, read_content);
+  if (!content && failures.contains("has_skipped_copy")) {
+    failures = co_await fetch_records(call, record_name);
+    co_await visit_record_index(call, read_content);
+  }
   const int archive_count = call.front_end.get_model().get_plant().layout.archive_count;
   if (!content && failures.value("available_archive_count", archive_count) < archive_count) {
     throw HttpError(
@@ -301,7 +319,7 @@ Awaitable<HttpResponse> get_metrics(const HttpCall& call) {
 }
 
 Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
-  const std::shared_ptr<void> lock = co_await alarm_log_mutex.acquire_lock();
+  const std::shared_ptr<void> lock = co_await acquire_request_lock(call, alarm_log_mutex);
   const PlantModel& model = call.front_end.get_model();
   const std::vector<AlarmLogEntry> entries = model.get_alarm_log().list_entries();
   std::string text;
@@ -313,7 +331,7 @@ Awaitable<HttpResponse> get_alarm_events(const HttpCall& call) {
 }
 
 Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
-  const std::shared_ptr<void> lock = co_await alarm_log_mutex.acquire_lock();
+  const std::shared_ptr<void> lock = co_await acquire_request_lock(call, alarm_log_mutex);
   const PlantModel& model = call.front_end.get_model();
   const WallTime snapshot_time = std::chrono::steady_clock::now();
   json alarms = describe_active_alarms(model);

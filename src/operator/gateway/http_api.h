@@ -5,6 +5,7 @@
 
 #include "operator/gateway/front_end.h"
 #include "operator/gateway/http_target.h"
+#include "operator/gateway/servers.h"
 
 namespace peerex {
 
@@ -25,6 +26,7 @@ struct HttpError : std::runtime_error {
 /// A request that has been matched to a route and, if it writes, authorised.
 struct HttpCall {
   FrontEnd& front_end;
+  ClientConnection& connection;
   const HttpRequest& request;
   const HttpTarget& target;
   /// The path segment at the "*" of the route's pattern.

@@ -126,8 +126,8 @@ std::string format_allowed_methods(const std::vector<HttpRoute>& routes) {
   return methods + "OPTIONS";
 }
 
-Awaitable<HttpResponse> dispatch_request(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time,
-                                         http::fields& headers) {
+Awaitable<HttpResponse> dispatch_request(FrontEnd& front_end, ClientConnection& connection, const HttpRequest& request,
+                                         WallTime arrival_time, http::fields& headers) {
   const http::verb method = request.method() == http::verb::head ? http::verb::get : request.method();
   const HttpTarget target(request.target());
   const std::vector<HttpRoute> routes = find_http_routes(target);
@@ -145,15 +145,15 @@ Awaitable<HttpResponse> dispatch_request(FrontEnd& front_end, const HttpRequest&
     check_token(front_end.get_options().token, request);
     std::ignore = target.parse_query({});
   }
-  const HttpCall call{front_end, request, target, *target.match_path(route->pattern), arrival_time};
+  const HttpCall call{front_end, connection, request, target, *target.match_path(route->pattern), arrival_time};
   co_return co_await route->handle_call(call);
 }
 
-Awaitable<HttpResponse> handle_request(FrontEnd& front_end, const HttpRequest& request, WallTime arrival_time,
-                                       http::fields& headers) {
+Awaitable<HttpResponse> handle_request(FrontEnd& front_end, ClientConnection& connection, const HttpRequest& request,
+                                       WallTime arrival_time, http::fields& headers) {
   try {
     check_origin(front_end.get_options().endpoints, request, headers);
-    co_return co_await dispatch_request(front_end, request, arrival_time, headers);
+    co_return co_await dispatch_request(front_end, connection, request, arrival_time, headers);
   } catch (const HttpError& error) {
     co_return make_error_response(error.status, error.what());
   } catch (const InputError& error) {
@@ -208,7 +208,7 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
     connection.idle_since = WallTime::max();
     const WallTime arrival_time = connection.arrival_clock.get_arrival_time(buffer.size());
     convert_to_origin_form(parser.get());
-    response = co_await handle_request(front_end, parser.get(), arrival_time, headers);
+    response = co_await handle_request(front_end, connection, parser.get(), arrival_time, headers);
     connection.idle_since = std::chrono::steady_clock::now();
     response.version(parser.get().version());
   }

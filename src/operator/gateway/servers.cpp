@@ -1,5 +1,7 @@
 #include "operator/gateway/servers.h"
 
+#include <poll.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
@@ -52,6 +54,12 @@ Awaitable<void> sample_arrivals(const std::vector<std::shared_ptr<ClientConnecti
   }
 }
 
+/// Also true for a client that has only shut down its sending side, which TCP does not distinguish.
+bool is_abandoned(const std::shared_ptr<ClientConnection>& connection) {
+  pollfd request{connection->stream.socket().native_handle(), POLLRDHUP, 0};
+  return connection->is_queued && poll(&request, 1, 0) == 1;
+}
+
 }  // namespace
 
 Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
@@ -72,7 +80,9 @@ Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer 
     asio::co_spawn(acceptor.get_executor(), serve_connection(front_end, *connection, serve_request),
                    [&connections, connection](const std::exception_ptr&) { std::erase(connections, connection); });
     if (connections.size() > kMaxConnectionCount) {
-      const auto oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
+      auto oldest = std::ranges::find_if(connections, is_abandoned);
+      if (oldest == connections.end())
+        oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
       (*oldest)->stream.close();
       connections.erase(oldest);
     }

@@ -14,6 +14,8 @@ struct ClientConnection {
   boost::beast::tcp_stream stream;
   /// Since when the server has waited for the client; WallTime::max() while the client waits for the server.
   WallTime idle_since;
+  /// The request changes nothing, and waits for earlier ones of its kind.
+  bool is_queued = false;
   ArrivalClock arrival_clock{stream.socket().native_handle()};
 };
 
@@ -21,7 +23,8 @@ struct ClientConnection {
 using RequestServer = Awaitable<bool> (*)(FrontEnd&, ClientConnection&, std::string& receive_buffer);
 
 /// Listens on `port`, and calls `serve_request` repeatedly for each connection. Beyond the connection limit it closes
-/// the connection that has been idle longest, so idle clients cannot lock others out.
+/// a queued connection whose client has shut it down, or else the one that has been idle longest, so neither can lock
+/// others out.
 [[nodiscard]] Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request);
 
 }  // namespace peerex
