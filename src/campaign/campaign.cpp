@@ -62,7 +62,12 @@ class Campaign {
  private:
   [[nodiscard]] const UserPlant* get_user_plant() const { return user_plant_ ? &*user_plant_ : nullptr; }
   [[nodiscard]] CampaignSchedule make_schedule(int run_index) const {
-    return generate_schedule(options_.definition.seed, run_index, options_.definition.overrides, get_user_plant());
+    const CampaignDefinition& definition = options_.definition;
+    CampaignSchedule schedule = generate_schedule(definition.seed, run_index, definition.overrides, get_user_plant());
+    // Most runs end unsettled, and so without a stability test. A generated unhealthy plant may be unstable.
+    schedule.tests_initial_stability =
+        run_index == definition.first_run_index && (user_plant_ || schedule.is_plant_healthy);
+    return schedule;
   }
 
   /// Overrides can conflict with a generated setting, so one schedule is not enough to validate them.
@@ -157,11 +162,14 @@ class Campaign {
 
   [[nodiscard]] FailingScenario shrink_failure(const CampaignFailure& failure, TaskChannel& channel) const {
     const CampaignSchedule schedule = make_schedule(failure.run_index);
+    // A schedule beyond the premise has that cause only from its undisturbed scenario.
+    const bool is_unstable = failure.defect.cause == kUnstableCause;
     const auto find_defect = [&](const Scenario& candidate) {
       std::optional<RunDefect> found;
       IsolatedTasks tasks{.timeout_s = options_.batch.timeout_s, .on_poll = [&] { channel.send_heartbeat(); }};
       tasks.run_task = [&](int, TaskContext& context) {
-        return run_schedule({candidate, schedule.is_within_premise}, options_.create_node, context.channel);
+        return run_schedule({candidate, schedule.is_within_premise || is_unstable}, options_.create_node,
+                            context.channel);
       };
       tasks.on_result = [&](int, const TaskResult& task_result) {
         for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
@@ -171,7 +179,12 @@ class Campaign {
       run_isolated_tasks(tasks);
       return found;
     };
-    return shrink_scenario({schedule.scenario, failure.defect}, find_defect,
+    FailingScenario failing{schedule.scenario, failure.defect};
+    if (is_unstable) {
+      const Scenario undisturbed = make_undisturbed_scenario(schedule.scenario);
+      if (const std::optional<RunDefect> defect = find_defect(undisturbed)) failing = {undisturbed, *defect};
+    }
+    return shrink_scenario(std::move(failing), find_defect,
                            failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount,
                            user_plant_.has_value());
   }

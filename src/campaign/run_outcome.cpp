@@ -22,6 +22,17 @@ bool is_defect(Promise promise, const Violation& violation, const CampaignSchedu
   return schedule.is_within_premise && violation.clause != kLimitedClause;
 }
 
+void add_instability(const CheckResult& result, std::vector<RunDefect>& defects) {
+  for (const auto& [node, message] : result.get_promise(Promise::kVoltage).open_questions) {
+    // Unlike other open questions, these remain however long the run is.
+    const bool is_permanent = message.starts_with(kUnstableText) || message.starts_with(kNoEquilibriumText) ||
+                              message.starts_with(kProbePluginFailedText);
+    if (!is_permanent) continue;
+    defects.push_back({kUnstableCause, fmt::format("{}: {}", node, message)});
+    break;
+  }
+}
+
 std::vector<RunDefect> find_defects(const CheckResult& result, const CampaignSchedule& schedule) {
   if (result.verdict == Verdict::kNoVerdict) return {{"no_verdict", result.evidence_error}};
   std::vector<RunDefect> defects;
@@ -45,14 +56,7 @@ std::vector<RunDefect> find_defects(const CheckResult& result, const CampaignSch
                        static_cast<UnitId>(index), unit.twin_plugin_failure_ns});
     break;
   }
-  for (const auto& [node, message] : result.get_promise(Promise::kVoltage).open_questions) {
-    // Unlike other open questions, these remain however long the run is.
-    const bool is_permanent = message.starts_with(kUnstableText) || message.starts_with(kNoEquilibriumText) ||
-                              message.starts_with(kProbePluginFailedText);
-    if (!is_permanent || !schedule.is_plant_healthy || !schedule.is_within_premise) continue;
-    defects.push_back({"unstable", fmt::format("{}: {}", node, message)});
-    break;
-  }
+  if (schedule.is_plant_healthy && schedule.is_within_premise) add_instability(result, defects);
   std::ranges::stable_sort(defects, {}, &RunDefect::time_ns);
   const auto unit = std::ranges::find_if(result.units, [&](const UnitAssessment& assessment) {
     return assessment.recovery == Recovery::kNotRecovered &&
@@ -87,6 +91,15 @@ std::map<std::string, double> get_maxima(const CheckMetrics& metrics) {
 
 }  // namespace
 
+Scenario make_undisturbed_scenario(Scenario scenario) {
+  constexpr Cycle kCycleCount = 10;
+  scenario.events.clear();
+  scenario.operators = {};
+  scenario.start = Scenario().start;
+  scenario.duration_ns = kCycleCount * from_us(scenario.plant.timing.cycle_us);
+  return parse_scenario(format_scenario(scenario));
+}
+
 std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node, TaskChannel& channel,
                          int thread_count) {
   RunOptions options{.job_count = thread_count};
@@ -105,6 +118,8 @@ std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& cr
     outcome.counts = measure_coverage(schedule, run.get_stored_run(), result);
     compare_with_traces(run.get_stored_run(), result, outcome);
   }
+  if (schedule.tests_initial_stability && outcome.defects.empty())
+    add_instability(MemoryRun(make_undisturbed_scenario(schedule.scenario), options).get_result(), outcome.defects);
   if (schedule.is_within_premise && schedule.is_plant_healthy && outcome.defects.empty())
     outcome.maxima = get_maxima(result.metrics);
   return nlohmann::json(outcome).dump();

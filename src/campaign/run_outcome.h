@@ -8,6 +8,8 @@
 
 namespace peerex {
 
+inline constexpr const char* kUnstableCause = "unstable";
+
 /// Something that must hold and did not.
 struct RunDefect {
   /// "PROMISE.CLAUSE", "no_verdict", "false_pass", "not_recovered", "bound_exceeded", "crash" or "hang".
@@ -28,6 +30,9 @@ struct RunOutcome {
   /// Empty for a schedule beyond the premise.
   std::map<std::string, double> maxima;
 };
+
+/// Returns a run of the plant of `scenario` that ends at its initial operating point.
+[[nodiscard]] Scenario make_undisturbed_scenario(Scenario scenario);
 
 /// Runs and checks `schedule`. Returns the serialised RunOutcome.
 [[nodiscard]] std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node,

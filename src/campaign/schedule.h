@@ -15,6 +15,8 @@ struct CampaignSchedule {
   bool is_plant_healthy = true;
   /// The plant variants, workloads and fault patterns that the generator chose.
   std::set<std::string> features;
+  /// run_schedule() also tests the stability of the initial operating point.
+  bool tests_initial_stability = false;
 };
 
 /// A plant that every run of a campaign has unchanged.

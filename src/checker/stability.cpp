@@ -87,8 +87,8 @@ StabilityResult probe_operating_point(const StationEvidence& station, const Stat
   }
   // The load flow needs a line, even if no machine is connected to it, or the station is an island.
   if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
-  if (is_any_synchronised && !grid.lines.empty()) apply_grid_faults(station, time_ns, grid);
   if (grid.lines.empty()) grid.lines = {{.x_pu = kOpenLineReactancePu}};
+  if (is_any_synchronised) apply_grid_faults(station, time_ns, grid);
   const ProbeResult result = probe_stability(scenario, setpoints);
   if (result.plugin_failure != PluginFailure::kNone) {
     return {.time_ns = time_ns,

@@ -95,6 +95,19 @@ def test_failures_keep_the_plant_of_the_user(is_positional):
     assert all(read_plant(path) == read_plant(plant_path, *overrides) for path in paths)
 
 
+@pytest.mark.parametrize("first_run", [0, 1, 15])
+@pytest.mark.parametrize("is_stable", [False, True])
+def test_single_run_finds_an_unstable_plant(first_run, is_stable):
+    Path("plant.toml").write_text(f"""plant.unit_count = 1
+        regulator = {{pss_enabled = {str(is_stable).lower()}, kpr = 20}}
+        grid.lines = [{{r_pu = 0.02, x_pu = 0.8}}, {{r_pu = 0.02, x_pu = 0.8}}]""")
+    run_peerex("campaign", "plant.toml", "--runs", 1, "--first-run", first_run, "--output", "results",
+               expected_status=int(not is_stable))
+    if not is_stable:
+        result = run_peerex("run", f"results/failures/unstable-{first_run}.toml", "--output", "run", expected_status=3)
+        assert "the final operating point is not stable" in result.stdout
+
+
 def test_unstable_plant_fails():
     Path("plant.toml").write_text("""plant.unit_count = 1
         regulator = {pss_enabled = false, kpr = 20}

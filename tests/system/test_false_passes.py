@@ -4,7 +4,7 @@ import pytest
 from background import read_report
 from program import run_peerex, write_scenario
 from running_plant import start_plant
-from test_voltage_verdicts import make_setpoint, run_unit
+from test_voltage_verdicts import ISLAND_EVENTS, make_setpoint, run_unit
 
 RAISE_EVENT = '{{at_ms = 100, type = "setpoint", target = "u01", value_pu = {}, request_id = "raise"}}'
 
@@ -159,3 +159,10 @@ def test_id_of_an_earlier_run_that_is_lost_with_the_disks_is_no_eviction():
     summary = run_events("second", events, "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000",
                          expected_status=1)
     assert "to a retry of request_id shift-43" in summary and "Verdict: outside" in summary
+
+
+@pytest.mark.parametrize("vamax, expected_status", [(1.11, 3), (1.2, 0)])
+def test_stability_test_of_an_island_includes_a_lasting_grid_fault(vamax, expected_status):
+    settings = f'generator.active_power_pu = 0\nregulator = {{model = "ESST1A", vamax = {vamax}}}'
+    events = [*ISLAND_EVENTS, '{at_ms = 3000, type = "grid_fault", reactance_pu = 35}']
+    assert ("the voltage drifts" in run_unit(4400, settings, events, expected_status)) == bool(expected_status)
