@@ -37,9 +37,17 @@ In 3,000 that add clock errors and empty both gateways at each loss, 41 did befo
 **Still open.** The higher version wins if the survivor's missed version also leads, or if a backup of the leading setpoint is restored after its
 controller has rejoined. No rule decides all such cases. Let c1, c2 and c4 start without c3 and take A, and let c1, c2 and c3 start without c4 and take B.
 In either order, restore the other disks to their first state between the two, and in the end to their state after B. With suitable clock errors, every
-disk then has the same bytes in both orders, and the later setpoint is A in one and B in the other. The expected failure is the order A, B, which restores
-no backup of B. It is undecidable only because the order B, A with such backups gives the same disks; a rule that gave up that order could decide it, and none
-was built. The rule's doubts also cover further cases for which there is no such argument. The lower version also still breaches `version_not_newer`: no node that took part knew the higher one. These were rejected on paper:
+disk then has the same bytes in both orders, and the later setpoint is A in one and B in the other. That holds for any store format, because no node that
+took one setpoint knew of the other. The expected failure is the order A, B, and `…_that_returns_from_backups` tests the order B, A.
+
+**Two more failed attempts** each made the expected failure pass, and lost the later setpoint in the order B, A:
+
+- No doubt for the first setpoint after a boot. That loses it with correct clocks, and even without a backup.
+- No doubt while the missed version leads the joiner's clock. That loses it if the clocks were ahead at A, and ends once the clock reaches the version.
+
+The argument leaves out two cases, for which a fix may exist but was not built. If both gateways have run since B, as in the expected failure, their memory shows that
+A is not later; the controllers would have to ask them before they adopt a survivor's setpoint. And a survivor that missed only A itself could be told so at
+its rejoin, if its peers stored which versions it has missed. The lower version also still breaches `version_not_newer`. These were rejected on paper:
 
 - Refusing the later request. Old disks on two controllers and the gateways look like a plant with one controller down, which must acknowledge.
 - `setpoint_required` in the undecided case. Three controllers of which one has an old disk can have the same stores, and must start with the higher version.

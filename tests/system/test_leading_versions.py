@@ -1,6 +1,7 @@
 """Setpoint versions that lead plant time."""
 
 import csv
+import shutil
 
 import pytest
 from program import run_peerex, write_scenario
@@ -13,9 +14,9 @@ CLOCKS_BEHIND = '{at_ms = 690, type = "clock_error", target = "u01.*", duration_
 UNIT_RESTART = '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 20},'
 
 
-def run_events(events: str, expected_status: int = 1) -> tuple[str, list[float]]:
+def run_events(events: str, expected_status: int = 1, settings: str = "") -> tuple[str, list[float]]:
     """Returns the verdict and the final setpoints."""
-    scenario = write_scenario(f"duration_ms = 1200\nplant.unit_count = 1\nevent = [{events}]")
+    scenario = write_scenario(f"duration_ms = 1200\nplant.unit_count = 1\n{settings}\nevent = [{events}]")
     output = run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run",
                         expected_status=expected_status).stdout
     setpoints_pu = [float(row["setpoint_pu"]) for row in export_rows("controllers")[-4:]]
@@ -112,6 +113,22 @@ def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_it_missed(eve
         {at_ms = 200, type = "crash", target = "u01.c3", duration_ms = 500},
         {at_ms = 400, type = "setpoint", target = "u01", value_pu = 1.005},
         {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400}""")[1] == [1.005] * 4
+
+
+@pytest.mark.parametrize("clock_error", ["", CLOCKS_AHEAD], ids=["correct_clocks", "ahead"])
+def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_returns_from_backups(clock_error):
+    # This is the next test with its setpoints in the opposite order. Both runs begin with a new plant's disks.
+    run_events("""{at_ms = 2, type = "crash", target = "u01.c4"},
+        {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.005}""", 0)
+    shutil.move("run", "backup")
+    run_events(clock_error + """{at_ms = 2, type = "crash", target = "u01.c3"},
+        {at_ms = 4, type = "crash", target = ["u01.c[124]", "u01.b*"], duration_ms = 5},
+        {at_ms = 150, type = "setpoint", target = "u01", value_pu = 1.003}""", 1, "timing.first_cycle = 1500")
+    assert export_rows("setpoints")[0]["result"] == "acknowledged"
+    shutil.copy("run/nodes/u01.c4/setpoint.store", "backup/nodes/u01.c4")
+    shutil.rmtree("run")
+    assert run_events('{at_ms = 0, type = "crash", target = "u01.c4", duration_ms = 80}', 0,
+                      'timing.first_cycle = 3000\ninitial_state = "backup"')[1] == [1.003] * 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leading-survivor-replaces-later-setpoint.md")
