@@ -7,6 +7,8 @@
 namespace peerex {
 namespace {
 
+constexpr std::uint64_t kRecordBytes = 64;
+
 template <typename Value>
 std::int64_t count_below(const std::vector<Value>& sorted_values, Value limit) {
   return std::ranges::lower_bound(sorted_values, limit) - sorted_values.begin();
@@ -22,7 +24,6 @@ IntervalSet find_quorum_outages(const UnitEvidence& evidence, NodeId gateway) {
 
 /// Returns false if the run began on new disks, or if each store at its end is too small for a full table.
 bool may_inherit_full_table(const UnitEvidence& evidence) try {
-  constexpr std::uint64_t kRecordBytes = 64;
   const StoredRun& run = evidence.station.run;
   const auto may_be_full = [&](NodeId node) {
     const auto replaces_disk = [](const EventSpan& span) { return span.event->disk != DiskState::kKept; };
@@ -36,6 +37,28 @@ bool may_inherit_full_table(const UnitEvidence& evidence) try {
 } catch (const std::system_error&) {
   // An unreadable store must not cost the verdict.
   return true;
+}
+
+/// Returns the keys of the bindings in the unit's stores of the initial state, which not every run directory has.
+std::vector<std::uint64_t> read_initial_keys(const UnitEvidence& evidence) try {
+  constexpr std::size_t kFirstRecordOffset = 8192;
+  constexpr std::size_t kKeyOffset = 8;
+  constexpr std::size_t kVersionOffset = 24;
+  std::vector<std::uint64_t> keys;
+  for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
+    const std::optional<RunFile> store = evidence.station.run.open_node_file(
+        std::filesystem::path(kInitialStateDirectory) / "nodes" / evidence.get_node_name(node) / "setpoint.store");
+    if (!store) continue;
+    std::vector<std::byte> buffer(store->get_size());
+    const ByteView bytes = store->read_range(0, buffer).value_or(ByteView());
+    for (std::size_t offset = kFirstRecordOffset; offset + kRecordBytes <= bytes.size(); offset += kRecordBytes) {
+      if (load_value<std::uint64_t>(&bytes[offset + kVersionOffset]) != 0)
+        keys.push_back(load_value<std::uint64_t>(&bytes[offset + kKeyOffset]));
+    }
+  }
+  return keys;
+} catch (const std::system_error&) {
+  return {};
 }
 
 }  // namespace
@@ -68,6 +91,12 @@ BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
   std::ranges::sort(start_times_ns_);
   std::ranges::sort(end_times_ns_);
   std::ranges::sort(versions_);
+  initial_keys_ = read_initial_keys(evidence);
+  std::ranges::sort(initial_keys_);
+}
+
+bool BindingEvictions::was_bound_at_start(std::uint64_t request_key) const {
+  return std::ranges::binary_search(initial_keys_, request_key);
 }
 
 bool BindingEvictions::can_evict_in_interval(TimeInterval interval, bool precedes_evidence) const {

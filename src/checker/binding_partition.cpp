@@ -20,16 +20,24 @@ bool can_rebind(const RequestAttempt& attempt) {
   return !can_expire && !attempt.is_refused() && attempt.reply.reason != ReplyReason::kRequestIdExpired;
 }
 
-/// Returns whether an attempt that was sent by `max_sent_ns` met a binding that none of `attempts` can have made.
-bool has_unexplained_conflict(Attempts attempts, TimeNs max_sent_ns) {
+/// Returns the attempts, sent by the reply to `lowest` if that is not null, that met a binding which none of `attempts`
+/// can have made. If the id `was_bound_at_start`, only the mode and value of `lowest` are known to have been bound
+/// since.
+std::vector<const RequestAttempt*> list_unexplained_conflicts(Attempts attempts, const RequestAttempt* lowest,
+                                                              bool was_bound_at_start) {
   ConflictIndex proposals;
   for (const RequestAttempt* attempt : attempts) {
     const bool is_lookup = attempt->request.kind == AttemptKind::kRetry && attempt->request.version_tag == 0;
-    if (!is_lookup && !is_conflict(*attempt)) proposals.add_attempt(*attempt);
+    if (is_lookup || is_conflict(*attempt) || attempt->reply.reason == ReplyReason::kInvalidValue) continue;
+    if (!was_bound_at_start || lowest == nullptr || get_content_key(*attempt) == get_content_key(*lowest))
+      proposals.add_attempt(*attempt);
   }
-  return std::ranges::any_of(attempts, [&](const RequestAttempt* attempt) {
+  const TimeNs max_sent_ns = lowest != nullptr ? lowest->replied_ns : kNever;
+  std::vector<const RequestAttempt*> conflicts;
+  std::ranges::copy_if(attempts, std::back_inserter(conflicts), [&](const RequestAttempt* attempt) {
     return is_conflict(*attempt) && attempt->sent_ns <= max_sent_ns && !proposals.has_conflict(*attempt);
   });
+  return conflicts;
 }
 
 /// Returns, for each version, the attempt whose reply was the first to have it.
@@ -86,12 +94,18 @@ std::vector<BindingAttempts> partition_by_binding(Attempts attempts, const Evict
   const RequestAttempt* const lowest = replies_by_version.empty() ? nullptr : replies_by_version.begin()->second;
   const TimeNs start_ns = attempts.front()->sent_ns;
   const bool is_lowest_older = lowest != nullptr && rules.is_version_older(lowest->reply.version, start_ns);
+  std::vector<const RequestAttempt*> proofs;
+  if (is_lowest_older) {
+    std::ranges::copy_if(attempts, std::back_inserter(proofs), [&](const RequestAttempt* attempt) {
+      return attempt->reply.version == lowest->reply.version;
+    });
+  } else {
+    proofs = list_unexplained_conflicts(attempts, lowest, rules.was_bound_at_start(attempts[0]->request.request_key));
+  }
   // Only a conflict shows this binding, so its version and its content are unknown.
-  const bool has_implicit_binding =
-      !is_lowest_older && has_unexplained_conflict(attempts, lowest != nullptr ? lowest->replied_ns : kNever);
+  const bool has_implicit_binding = !is_lowest_older && !proofs.empty();
 
-  std::vector<BindingAttempts> bindings{
-      {.start_ns = start_ns, .precedes_evidence = is_lowest_older || has_implicit_binding}};
+  std::vector<BindingAttempts> bindings{{.start_ns = start_ns, .precedes_evidence = !proofs.empty(), .proofs = proofs}};
   std::vector<const RequestAttempt*> first_replies{has_implicit_binding ? nullptr : lowest};
   for (const auto& entry : replies_by_version) {
     const RequestAttempt& first = *entry.second;

@@ -34,6 +34,8 @@ struct BindingAttempts {
   TimeNs start_ns = 0;
   /// The id was bound by an attempt of an earlier run, or by one that an earlier check did not carry.
   bool precedes_evidence = false;
+  /// If it precedes the evidence: the attempts whose replies showed the binding, in the order of sending.
+  std::vector<const RequestAttempt*> proofs;
   /// The attempts that can have bound the id anew after its eviction, although their replies have no version.
   ConflictIndex unconfirmed_rebindings;
 };
@@ -43,6 +45,8 @@ struct EvictionRules {
   std::function<bool(std::uint64_t version, TimeNs sent_ns)> is_version_older;
   /// Returns whether `binding` can have been evicted by the end of `attempt`.
   std::function<bool(const RequestAttempt& attempt, const BindingAttempts& binding)> may_be_evicted;
+  /// Returns whether the stores are known to have had the id when the run began.
+  std::function<bool(std::uint64_t request_key)> was_bound_at_start;
 };
 
 /// Splits the attempts of one request id, given in the order of sending, at each eviction that explains a new version.

@@ -95,7 +95,8 @@ class ReplyChecker {
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
     }
     const EvictionRules rules{std::bind_front(&ReplyChecker::is_version_older, this),
-                              std::bind_front(&ReplyChecker::may_be_evicted, this)};
+                              std::bind_front(&ReplyChecker::may_be_evicted, this),
+                              std::bind_front(&BindingEvictions::was_bound_at_start, &evictions_)};
     for (const auto& [key, attempts] : attempts_by_key) {
       for (BindingAttempts& binding : partition_by_binding(attempts, rules)) {
         for (const RequestAttempt* attempt : binding.attempts) id_indices_[attempt] = attempts_by_id_.size();
@@ -193,7 +194,13 @@ class ReplyChecker {
   [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const BindingAttempts& binding) const {
     const TimeInterval interval{binding.start_ns, attempt.has_reply() ? attempt.replied_ns : get_reply_limit(attempt)};
     // An eviction that is merely not disproved must not hide a loss with the disks.
-    return evictions_.can_evict_in_interval(interval, binding.precedes_evidence && !double_losses_.overlaps(interval));
+    return evictions_.can_evict_in_interval(interval, binding.precedes_evidence && !may_be_lost(attempt, binding));
+  }
+
+  /// Returns whether the disks can have lost `binding`, which precedes the evidence, since its last proof.
+  [[nodiscard]] bool may_be_lost(const RequestAttempt& attempt, const BindingAttempts& binding) const {
+    const auto later = std::ranges::lower_bound(binding.proofs, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
+    return is_id_lost(later == binding.proofs.begin() ? **later : **(later - 1), attempt);
   }
 
   [[nodiscard]] bool may_expire(const RequestAttempt& attempt, const IdAttempts& id, const RequestGroup& group) {

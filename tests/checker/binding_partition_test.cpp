@@ -30,14 +30,15 @@ RequestAttempt make_unacknowledged(TimeInterval interval, ReplyReason reason, do
 }
 
 /// Returns the index of each attempt's binding. One that precedes the evidence can be evicted from kEvictionNs on.
-Indices find_binding_indices(const std::vector<RequestAttempt>& attempts) {
+Indices find_binding_indices(const std::vector<RequestAttempt>& attempts, bool was_bound_at_start = false) {
   std::vector<const RequestAttempt*> pointers;
   pointers.reserve(attempts.size());
   for (const RequestAttempt& attempt : attempts) pointers.push_back(&attempt);
   const EvictionRules rules{[](std::uint64_t version, TimeNs) { return version == kOldVersion; },
                             [](const RequestAttempt& attempt, const BindingAttempts& binding) {
                               return binding.precedes_evidence && attempt.replied_ns >= kEvictionNs;
-                            }};
+                            },
+                            [=](std::uint64_t) { return was_bound_at_start; }};
   const std::vector<BindingAttempts> bindings = partition_by_binding(pointers, rules);
   Indices indices(attempts.size());
   for (std::size_t index = 0; index < bindings.size(); ++index) {
@@ -93,7 +94,17 @@ TEST(BindingPartition, InfersAnEarlierBindingOnlyFromAConflictThatNoAttemptExpla
                                  make_acknowledged({110, 130}, kNewVersion)});
   };
   EXPECT_EQ(find_indices(ReplyReason::kRequestIdConflict), (Indices{0, 0, 1}));
+  EXPECT_EQ(find_indices(ReplyReason::kInvalidValue), (Indices{0, 0, 1}));
   EXPECT_EQ(find_indices(ReplyReason::kNoQuorum), (Indices{0, 0, 0}));
+}
+
+TEST(BindingPartition, AssignsAConflictAfterAnUnknownAttemptToAnEarlierBindingOnlyIfTheStoresHadOne) {
+  const std::vector attempts{make_unacknowledged({0, 10}, ReplyReason::kNoQuorum, 2),
+                             make_unacknowledged({20, 30}, ReplyReason::kRequestIdConflict),
+                             make_acknowledged({110, 130}, kNewVersion),
+                             make_acknowledged({140, 150}, kNewVersion + 1)};
+  EXPECT_EQ(find_binding_indices(attempts, true), (Indices{0, 0, 1, 1}));
+  EXPECT_EQ(find_binding_indices(attempts, false), (Indices{0, 0, 0, 0}));
 }
 
 }  // namespace

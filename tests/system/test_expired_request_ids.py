@@ -424,17 +424,21 @@ def format_request(at_ms, value_pu=1.0, gateway=1, request_id="shift-42"):
             f'request_id = "{request_id}", gateway = "gateway{gateway}", retries = "possible"}}')
 
 
-def run_requests(name, settings, requests):
+def run_requests(name, settings, requests, *options):
     scenario = write_scenario(f"plant.unit_count = 1\n{settings}\nevent = [{', '.join(requests)}]", f"{name}.toml")
-    run_peerex("run", scenario, "--output", name)
+    run_peerex("run", scenario, "--output", name, *options)
+
+
+def run_until_table_is_almost_full(*options):
+    run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350", [
+        format_request(10),
+        *(format_request(50 + index / 2, 1.0, 1 + index % 2, f"old{index}") for index in range(16_379))], *options)
 
 
 @pytest.mark.parametrize("attempts", [[(200, 1.0005, 1), (201, 1.0, 1)], [(200, 1.0, 1), (601, 1.0005, 2)]],
                          ids=["before_eviction", "after_eviction"])
 def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_breach(attempts):
-    run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350", [
-        format_request(10),
-        *(format_request(50 + index / 2, 1.0, 1 + index % 2, f"old{index}") for index in range(16_379))])
+    run_until_table_is_almost_full()
     run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
         *(format_request(300 + 10 * index, request_id=f"new{index}") for index in range(10)),
         format_request(600), *(format_request(*attempt) for attempt in attempts)])
@@ -451,3 +455,17 @@ def test_overlapping_retries_that_get_the_new_and_then_the_old_version_of_an_evi
     run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000',
                  [format_request(at_ms, 1.0, gateway, request_id) for at_ms, gateway, request_id in attempts])
     assert "retry of request_id o0" in check_without_full_tables()
+
+
+@pytest.mark.parametrize("events, value_pu", [
+    ([format_request(100, 10.005)], 1.0005),
+    ([format_request(89, gateway=2), '{at_ms = 90, type = "crash", target = "gateway2", duration_ms = 50}'], 1.0005),
+    ([format_request(30), '{at_ms = 300, type = "crash", target = "u01.c[12]", disk = "empty", duration_ms = 5}'], 1.0),
+], ids=["invalid_attempt", "unknown_attempt", "two_lost_disks"])
+def test_eviction_of_an_earlier_runs_id_is_no_breach_after_an_event_that_kept_its_binding(events, value_pu):
+    run_until_table_is_almost_full("--runtime=inprocess")
+    run_requests("second", 'duration_ms = 6500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
+        *events, format_request(4500, value_pu), format_request(5300, value_pu),
+        *(format_request(5000 + 10 * index, request_id=f"new{index}") for index in range(10))], "--runtime=inprocess")
+    rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
+    assert rows[-1]["request_id"] == "shift-42" and int(rows[-1]["version"]) > int(rows[-2]["version"])
