@@ -244,3 +244,15 @@ def test_log_of_an_erased_gateway_is_stale_until_it_has_copied_its_peer():
         plant.run_command("clear")
         wait_until(lambda: not plant.fetch_json("alarms")["stale"])
         assert first_row in plant.fetch_json("alarms")["log"]
+
+
+@pytest.mark.parametrize("target, is_unit_stale", [("u01.s*", True), ("u01.s1", False), ("u01.b1", False)])
+def test_alarms_are_stale_while_those_of_a_slow_node_arrive_late(target, is_unit_stale):
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(plant.inject_fault("slow", target, "delay_us=500000") + 2000)
+        status = plant.fetch_json("status")
+        assert status["alarms_stale"]
+        assert [unit["stale"] for unit in status["units"][:2]] == [is_unit_stale, False]
+        plant.run_command("clear")
+        wait_until(lambda: not plant.fetch_json("alarms")["stale"])
+        wait_until(lambda: not plant.fetch_json("status")["units"][0]["stale"])

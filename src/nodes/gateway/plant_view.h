@@ -27,7 +27,9 @@ struct NodeView {
   std::vector<AlarmEvent> alarms;
 
   [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles - delay_cycles > kStaleStatusCycles; }
-  [[nodiscard]] bool is_stale() const { return !age_cycles || *age_cycles > kStaleStatusCycles || may_be_superseded; }
+  /// The node is silent, or its statuses arrive late.
+  [[nodiscard]] bool is_outdated() const { return !age_cycles || *age_cycles > kStaleStatusCycles; }
+  [[nodiscard]] bool is_stale() const { return is_outdated() || may_be_superseded; }
 };
 
 template <typename Status>

@@ -79,7 +79,7 @@ bool PlantModel::is_node_stale(NodeId node) const {
 }
 
 bool PlantModel::is_node_hidden(NodeId node) const {
-  if (!view_.nodes[node].is_silent()) return false;
+  if (!view_.nodes[node].is_outdated()) return false;
   // The cut that hides a unit's node from this gateway can hide it from the other services too.
   const UnitId unit = plant_.layout.get_unit(node);
   const auto confirms_death = [&](NodeId observer) {
@@ -98,7 +98,8 @@ bool PlantModel::are_alarms_stale() const {
 }
 
 bool PlantModel::can_miss_trip(const UnitView& unit) const {
-  if (!is_role_silent(unit.sensors.front().node)) return false;
+  const auto is_outdated = [this](const auto& sensor) { return view_.nodes[sensor.node].is_outdated(); };
+  if (!std::ranges::all_of(unit.sensors, is_outdated)) return false;
   return (unit.summary.status && unit.summary.status->sensor_mask != 0) ||
          std::ranges::any_of(unit.sensors, [this](const auto& sensor) { return is_node_hidden(sensor.node); });
 }

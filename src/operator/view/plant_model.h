@@ -88,9 +88,9 @@ class PlantModel {
   void expire_acknowledgements();
   /// Returns whether the node has been declared dead since its latest status.
   [[nodiscard]] bool is_declared_dead(NodeId node) const;
-  /// Returns whether the node is silent but may be running, because no neighbour has confirmed its death.
+  /// Returns whether the node is silent or delayed but may be running, because no neighbour has confirmed its death.
   [[nodiscard]] bool is_node_hidden(NodeId node) const;
-  /// Only a sensor's alarms show a trip. Returns whether no sensor is heard, although one may be running.
+  /// Only a sensor's alarms show a trip. Returns whether every sensor is outdated, although one may be running.
   [[nodiscard]] bool can_miss_trip(const UnitView& unit) const;
   /// Returns whether every node of the role and unit of `node` is silent.
   [[nodiscard]] bool is_role_silent(NodeId node) const;
