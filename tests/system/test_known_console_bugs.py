@@ -129,6 +129,32 @@ def test_console_stays_on_the_less_stale_gateway():
         assert [console.driver.execute_script(script) + "/" for _ in range(4)] == [plant.get_url("/")] * 4
 
 
+@pytest.mark.parametrize("cut_options", [[], ["from=u01.*"]])
+def test_console_leaves_an_isolated_gateway_although_the_other_is_stale_too(cut_options):
+    with start_plant("--set", "plant.unit_count=1", "--jobs", 1) as plant, open_console(plant.console_url) as console:
+        plant.wait_for_time(plant.inject_fault("isolate", "u01.c*", "from=gateway?") + 500)
+        # A new page starts with gateway1, whichever gateway became stale first.
+        console.driver.refresh()
+        wait_for_refresh(console)
+        plant.wait_for_time(plant.inject_fault("isolate", "gateway1", *cut_options) + 500)
+        script = "return import('./api.js').then((api) => api.fetchStatus())"
+        for _ in range(4):
+            status = console.driver.execute_script(script)
+            assert (status["gateway"], status["stale"], status["alarms_stale"]) == ("gateway2", True, True)
+
+
+@pytest.mark.parametrize("fault, badge", [(["crash", "u01.c*"], "STALE"),
+                                          (["isolate", "u01.s*", "from=u01.c*"], "No measurement")])
+def test_unit_without_a_current_measurement_shows_its_open_breaker(fault, badge):
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        plant.inject_fault("load_rejection", "u01")
+        console.wait_for_text(".unit", "Breaker open")
+        assert console.read_texts(".unit")[0].count("Breaker open") == 1
+        plant.wait_for_time(plant.inject_fault(*fault) + 500)
+        wait_for_refresh(console)
+        console.wait_for_text(".unit", badge, "Breaker open")
+
+
 def test_records_of_erased_archives_are_listed_as_lost():
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
         plant.inject_fault("trigger_record", "u01")

@@ -46,7 +46,16 @@ async function fetchGatewayStatus(origin) {
 }
 
 /** Returns 0 if everything is current. A stale unit weighs more than stale alarms. @param {PlantStatus} status */
-const computeStaleness = (status) => 2 * status.units.filter((unit) => unit.stale).length + Number(status.alarms_stale);
+function computeStaleness({ units, station_nodes, gateway, stale, alarms_stale }) {
+  const staleness = 2 * units.filter((unit) => unit.stale).length + Number(alarms_stale);
+  if (!stale || !alarms_stale) return staleness;
+  // If everything is stale at both gateways, one of them can still receive the alarms of some nodes.
+  const hasUnitNode = units.some(
+    (unit) => unit.driving_controller_count + unit.valid_sensor_count + unit.firing_bridge_count > 0,
+  );
+  const hasStationNode = station_nodes.some((node) => node.name !== gateway && !node.stale);
+  return staleness + 2 * Number(!hasUnitNode) + Number(!hasStationNode);
+}
 
 /**
  * Returns the first origin of another gateway that answers, with its status, or null. With a tunnel a gateway has

@@ -14,8 +14,6 @@ import {
 /** @typedef {import("./types").UnitSummary} UnitSummary */
 
 const VOLTAGE_BAND_PCT = 1;
-/** The unit's status shows these conditions too. */
-const STATE_ALARMS = ["breaker_open", "limiter_active"];
 /** With one of these, a node that counts as driving or valid does not contribute. */
 const UNUSED_NODE_ALARMS = ["peer_outvoted", "deadline_missed"];
 
@@ -40,12 +38,17 @@ export function createUnitBadges(unit, alarms) {
     ...unit.limiters,
     ...(unit.setpoint?.mode === "off" && isBreakerClosed(unit) ? ["off_pending"] : []),
   ];
+  // Omitted, because `states` has the current value of their conditions.
+  const stateAlarms = [
+    ...(isBreakerClosed(unit) === null ? [] : ["breaker_open"]),
+    ...(unit.stale ? [] : ["limiter_active"]),
+  ];
   const unitAlarms = alarms.filter(({ subject }) => subject === unit.name);
   const nodeAlarms = alarms.filter(({ subject }) => subject !== unit.name);
   const badges = [
     ...(unit.stale ? [createSpan("badge stale", "STALE")] : []),
     ...unitAlarms
-      .filter(({ alarm }) => !STATE_ALARMS.includes(alarm))
+      .filter(({ alarm }) => !stateAlarms.includes(alarm))
       .map((alarm) => createAlarmBadge([alarm], formatCondition(alarm))),
     ...(unit.stale ? [] : states).map((state) => createSpan("badge warning", formatName(state))),
   ];
