@@ -181,10 +181,12 @@ class VoltageChecker {
     twin_variance_.add_value(row.twin_voltage_pu, sample.decay_factor);
     check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, update_runback_pu(sample.decay_factor),
                   deviation_pct);
+    const bool is_twin_comparable = row.twin_stopped == 0 && !disturbances_.twin_diverged.contains(time_ns);
     // A station does not know of the faults in the other stations of its cascade, which move its bus too.
-    const bool is_twin_judged =
-        row.twin_stopped == 0 && (is_beyond_band || !is_in_cascade_) && !disturbances_.twin_diverged.contains(time_ns);
+    const bool is_twin_judged = is_twin_comparable && (is_beyond_band || !is_in_cascade_);
     const double unexcused_pct = std::max(deviation_pct - disturbances_.get_thermal_allowance_pct(time_ns), 0.0);
+    if (is_twin_comparable && !is_twin_judged)
+      max_unjudged_deviation_pct_ = std::max(max_unjudged_deviation_pct_, unexcused_pct);
     if (is_twin_judged) log_.add_value("twin_deviation_pct", unexcused_pct, kMaxTwinDeviationPct);
     if (is_twin_judged && unexcused_pct > kMaxTwinDeviationPct) {
       // After a switching, the cycle in which the sensors first show it separates the plant from the twin too.
@@ -208,6 +210,10 @@ class VoltageChecker {
     if (trace_.twin_stop_ns != kNever) {
       log_.add_open_question(fmt::format("{} by {:.0f} ms, and the distance from it is not judged after that",
                                          kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
+    } else if (max_unjudged_deviation_pct_ > kMaxTwinDeviationPct) {
+      log_.add_open_question(fmt::format(
+          "{} by {:.3f}%; the limit is {}%. Another station can be the cause, which plant.station_count = 1 rules out",
+          kCascadeDeviationText, max_unjudged_deviation_pct_, kMaxTwinDeviationPct));
     } else if (!unsettled_message_.empty()) {
       log_.add_open_question(unsettled_message_);
     }
@@ -413,6 +419,8 @@ class VoltageChecker {
   std::string unit_name_;
   TimeNs in_service_ns_;
   bool is_in_cascade_;
+  /// Of the rows in which only another station's possible faults prevent a twin_deviation.
+  double max_unjudged_deviation_pct_ = 0;
   SetpointEnvelope envelope_;
   DisturbanceAllowance allowance_;
   /// get_state() fills in the members that envelope_ and allowance_ hold.

@@ -86,8 +86,9 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
-constexpr auto kPermanentCauses = std::to_array<std::string_view>(
-    {kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText, kEventNotStartedText});
+constexpr auto kPermanentCauses =
+    std::to_array<std::string_view>({kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
+                                     kEventNotStartedText, kCascadeDeviationText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 
