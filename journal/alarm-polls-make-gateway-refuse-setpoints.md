@@ -12,4 +12,4 @@ refusal, and its slowest poll took 0.3 s.
 
 The grouping has since left that thread (`record-list-polls-refuse-setpoints.md`).
 
-**Test.** None in the project fails without the fix, which changes only the time. The tests of the alarms' rows are unchanged.
+**Test.** `tests/nodes/gateway/alarm_grouping_cost_test.cpp` counts the examined links, and `tests/system/test_alarm_polls.py` blocks the grouping's thread.

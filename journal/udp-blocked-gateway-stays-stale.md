@@ -7,4 +7,4 @@
 - **Test.** `test_nodes_of_a_host_that_receives_no_datagrams_count_as_crashed`. The finder's script covers outgoing datagrams.
 
 The same function now ends a host's stall 100 ms of plant time after its rejoin. Only a successful step did that before, so a host whose nodes were all
-crashed stayed unusable, and another failure could cause a needless takeover. That was found by reading, and has no test.
+crashed stayed unusable, and another failure could cause a needless takeover. That was found by reading; `tests/system/test_stalled_host_recovery.py` shows it.

@@ -68,6 +68,7 @@ class LinkWindow {
     candidate_keys_.clear();
     candidate_rows_.clear();
     for (const Link* link : list_path_links(plant, entry)) {
+      ++examined_link_count_;
       if (AlarmRow* row = select_row(link->second, entry)) {
         candidate_keys_.push_back(link->first);
         candidate_rows_.push_back(row);
@@ -83,6 +84,8 @@ class LinkWindow {
     }
     return nearest;
   }
+
+  [[nodiscard]] std::size_t get_examined_link_count() const { return examined_link_count_; }
 
  private:
   using Link = std::pair<const AlarmKey, std::vector<AlarmRow*>>;
@@ -127,9 +130,13 @@ class LinkWindow {
   std::vector<const Link*> path_links_;
   std::vector<AlarmKey> candidate_keys_;
   std::vector<AlarmRow*> candidate_rows_;
+  std::size_t examined_link_count_ = 0;
 };
 
-void append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries, std::vector<AlarmRow>& rows) {
+}  // namespace
+
+std::size_t append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
+                            std::vector<AlarmRow>& rows) {
   const TimeNs spread_ns = kReportSpreadCycles * from_us(plant.timing.cycle_us);
   RowList links(plant.layout, spread_ns);
   for (const AlarmLogEntry& entry : entries) {
@@ -146,9 +153,8 @@ void append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> en
     }
   }
   std::ranges::merge(links.rows, others.rows, std::back_inserter(rows), {}, &AlarmRow::time_ns, &AlarmRow::time_ns);
+  return window.get_examined_link_count();
 }
-
-}  // namespace
 
 AlarmKey make_alarm_key(const Layout& layout, const AlarmChange& change) {
   const NodeId subject = is_unit_alarm(change.alarm)

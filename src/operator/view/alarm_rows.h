@@ -41,4 +41,8 @@ struct AlarmRow {
 /// Returns the rows of `entries`; both are oldest first. Each entry is part of exactly one row.
 [[nodiscard]] std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries);
 
+/// As build_alarm_rows(), for the entries of one run. Returns how often it examined a link as the cause of an entry.
+std::size_t append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
+                            std::vector<AlarmRow>& rows);
+
 }  // namespace peerex
