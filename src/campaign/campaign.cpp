@@ -90,17 +90,23 @@ class Campaign {
     const CampaignDefinition& definition = options_.definition;
     reject_input_in_batch(definition.scenario_path, options_.batch, BatchKind::kCampaign);
     validate_schedules();
-    // The first schedule stands for the user's plant and for the generator.
-    const BatchJson identity{
-        {"--seed", definition.seed},
-        {"--first-run", definition.first_run_index},
-        {"--runs", definition.run_count},
-        {"--set", definition.overrides},
-        {"--max-failures", definition.max_failures_per_cause},
-        {"program", identify_program()},
-        {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
-        {"scenario checksum",
-         compute_checksum_text(format_scenario(make_schedule(definition.first_run_index).scenario))}};
+    // The first schedule stands for the generator. Its drawn values can hide those of the user's scenario.
+    std::string scenario_text = format_scenario(make_schedule(definition.first_run_index).scenario);
+    if (user_plant_) {
+      // No run uses the file's duration or seed.
+      Scenario scenario = user_plant_->scenario;
+      scenario.duration_ns = kNever;
+      scenario.seed = 0;
+      scenario_text += format_scenario(scenario);
+    }
+    const BatchJson identity{{"--seed", definition.seed},
+                             {"--first-run", definition.first_run_index},
+                             {"--runs", definition.run_count},
+                             {"--set", definition.overrides},
+                             {"--max-failures", definition.max_failures_per_cause},
+                             {"program", identify_program()},
+                             {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
+                             {"scenario checksum", compute_checksum_text(scenario_text)}};
     return {options_.batch,
             {.kind = BatchKind::kCampaign,
              .definition = identity,

@@ -115,3 +115,14 @@ def test_unstable_plant_fails():
     result = run_peerex("campaign", "plant.toml", "--runs", 8, "--max-failures", 1, "--output", "results",
                         expected_status=1)
     assert "the final operating point is not stable" in result.stdout
+
+
+@pytest.mark.parametrize("edit, expected_status", [('start = "cold"', 2), ("seed = 9\nduration_ms = 50", 0)])
+def test_merge_refuses_an_edit_that_the_first_schedule_hides(edit, expected_status):
+    for number, settings in enumerate(["", edit], 1):
+        Path(f"plant{number}.toml").write_text(f"{settings}\nplant.unit_count = 1")
+        # The first schedule of seed 4 has a cold start.
+        run_peerex("campaign", f"plant{number}.toml", "--runs", 2, "--seed", 4, "--shard", f"{number}/2",
+                   "--output", f"shard{number}")
+    result = run_peerex("merge", "shard1", "shard2", "--output", "merged", expected_status=expected_status)
+    assert ("scenario checksum" in result.stderr) == bool(expected_status)
