@@ -85,8 +85,6 @@ def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
     assert "u01.s2/b,link_down" not in run_peerex("export", "run", "alarms").stdout
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/rack-uplink-is-not-named.md")
 def test_healthy_link_is_not_named_while_two_further_failures_are_unnamed():
     scenario = write_scenario("""duration_ms = 700
         plant.unit_count = 3
@@ -148,7 +146,7 @@ def test_restart_loop_does_not_keep_a_repaired_uplink_named(interval_ms):
 RESTART_XFAIL = pytest.mark.xfail(strict=True, reason="journal/restart-loop-keeps-repaired-link-named.md")
 
 
-@pytest.mark.parametrize("interval_ms", [240, pytest.param(100, marks=[pytest.mark.known_bug, RESTART_XFAIL])])
+@pytest.mark.parametrize("interval_ms", [240, 100])
 def test_link_behind_a_repaired_uplink_is_named_during_a_restart_loop(interval_ms):
     assert measure_restart_loop(interval_ms)["u01.c1/a", True] < 1000
 
@@ -159,6 +157,15 @@ def test_rack_uplink_is_not_named_for_a_link_that_fails_while_the_other_controll
     assert ("a.rack1/up", True) not in measure_link_alarm_times("""
         { at_ms = 180, type = "crash", target = "u02.c1", duration_ms = 100 },
         { at_ms = 200, type = "link_down", target = "u01.c1/a" }""")
+
+
+@pytest.mark.known_bug
+@RESTART_XFAIL
+def test_link_is_named_if_it_fails_just_before_a_restart_loop():
+    assert ("u01.c1/a", True) in measure_link_alarm_times("""
+        { at_ms = 200, type = "link_down", target = "u01.c1/a" },
+        { at_ms = 244, type = "crash", target = "u02.c1", duration_ms = 37, \
+          repeat_count = 13, repeat_interval_ms = 100 }""")
 
 
 @pytest.mark.known_bug
