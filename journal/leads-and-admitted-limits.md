@@ -235,7 +235,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | `clear --id` after a takeover can end another request | open | By reading: ids count from the start of each run, and the command names no run. It prints what it has ended. |
 | A killed run whose first segment was deleted by hand is blamed on retention | open | Seen once; `export` names the missing time, but exits with 0. |
 | An alarm reply keeps `stale: false` across a pause | fixed | `alarm-reply-not-stale-after-pause.md` |
-| 366 alarm rows vanished after both gateways' disks were replaced | open | Not reproduced: 48 replacements of both disks in turn on running plants of 2 to 6 units on one host, each after `stale` had cleared and some with a cut, pause or crash of the other gateway, lost no event; several hosts were not tried. |
+| 366 alarm rows vanished after both gateways' disks were replaced | open | Not reproduced: 48 replacements of both disks in turn on running plants of 2 to 6 units on one host, each after `stale` had cleared and some with a cut, pause or crash of the other gateway, lost no event; nor did 84 replacements of the gateways' hosts' disks on four hosts, each after `stale` had cleared. |
 | `not_acknowledged` at 8,000 requests/s | open | Not reproduced in 9 `inprocess` runs of 1 to 40 units, some with a dump or crashes; journal/retry-during-eviction-gives-fail.md and journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md fix two causes of that clause under load. |
 | Alarm rows after both gateways' disks are replaced in quick succession | limit | In 150 in-process runs whose observers had restarted, changes were lost only if the second disk was emptied sooner than the copy takes, at about 3,000 changes per second (none of 64 runs with a gap of 700 ms or more); that could explain the 366 rows, whose run was not available. |
 | `is_stalled_` of a remote host may stay set | fixed | By reading, without a test: `udp-blocked-gateway-stays-stale.md`. |

@@ -4,5 +4,5 @@
 - **Symptom.** With `u01.c2/a` and `b.u01/up` down, the first one's repair clears the second one's alarm, which is then raised again.
 - **Cause.** The controller and its unit had declared each other dead but stayed reachable. Their paths count as working between the end of
   `node_dead` and the new `path_down`.
-- **Still open.** No fix was tried. The wait after a node's return would have to apply to single paths too.
+- **Still open.** Applying the wait after a node's return to single paths [made other cases worse](link-down-settling-per-path.md).
 - **Test.** `test_link_stays_named_through_a_repair_on_the_other_lan` is expected to fail.

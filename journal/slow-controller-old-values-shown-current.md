@@ -14,5 +14,9 @@ every 100 cycles, because 50 ms of wall time can exceed the limit of 175 cycles 
 
 **Cost.** A node whose clock is over 175 cycles behind is stale.
 
+**Other nodes and clients.** One and all of a unit's sensors, bridges and controllers were delayed by 4 s in turn, and the breaker was opened.
+`peerex status` marked every delayed node stale, and so did the console in the rows that were read (the first sensor, the first bridge and the unit).
+But [slow sensors hid the breaker's alarm](slow-sensors-hide-alarms.md), which is fixed.
+
 **Test.** `tests/nodes/gateway/staleness_test.cpp`, `SlowControllerDoesNotSupplyTheUnitsValues`.
 `StepOfTheGatewaysClockDoesNotAgeTheStatuses` guards the offset.
