@@ -75,7 +75,10 @@ void find_first_difference(const StoredRun& first, const StoredRun& second, int 
     // A node whose clock is early stamps a row just before the start of a cycle that the shorter run did not reach.
     const TimeNs end_ns = (left == nullptr ? first : second).get_window().end_ns;
     const bool is_shorter = end_ns < (left == nullptr ? second : first).get_window().end_ns;
-    if (is_shorter && time_ns >= end_ns - from_us(first.get_plant().timing.clock_error_us)) return;
+    const TimingConfig& timing = (left == nullptr ? first : second).get_plant().timing;
+    // A waveform row has the time of its latch, but is appended only by a step whose release instant the run reaches.
+    const TimeNs append_delay_ns = std::is_same_v<Row, WaveformChecksum> ? from_us(timing.sensor_execution_us) : 0;
+    if (is_shorter && time_ns + append_delay_ns >= end_ns - from_us(timing.clock_error_us)) return;
   }
   add_difference(comparison, {time_ns, get_stream_id<Row>(source)});
 }

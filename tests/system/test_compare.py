@@ -23,6 +23,10 @@ def test_a_cycle_that_the_end_of_the_shorter_run_cuts_is_no_difference():
     assert "differ only outside" in compare_scenarios("duration_ms = 200", "duration_ms = 400", unit_count=4)
 
 
+def test_a_sensor_step_that_the_end_of_the_shorter_run_cuts_is_no_difference():
+    assert "differ only outside" in compare_scenarios("duration_ms = 200.02", "duration_ms = 400")
+
+
 def test_the_position_of_an_event_in_its_file_is_no_difference():
     event = '[[event]]\ntype = "pause"\ntarget = "u01.c1"\nduration_ms = 20\nat_ms = '
     output = compare_scenarios(f"{event}100", f"{event}800\n{event}100")
