@@ -103,13 +103,11 @@ class ArchiveNode final : public Node {
   void receive_messages() {
     const Participant& participant = core_.get_participant();
     Reader<TriggerList>(participant).for_each([this](const TriggerList& list, const MessageInfo& info) {
-      // Before it has caught up, an archive would take the records that the retention rule has deleted for lost.
-      if (exchange_.has_caught_up()) {
-        const bool is_proposer = may_propose(layout_, info, core_.get_participant().get_cycle(), holdoff_cycles_);
-        for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
-          if (is_proposer || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
-        });
-      }
+      const bool is_proposer = may_propose(layout_, info, core_.get_participant().get_cycle(), holdoff_cycles_);
+      for_each_trigger(list, info.tail, [&](Cycle cycle, TriggerState state) {
+        if (!may_receive_trigger({.unit = layout_.get_unit(info.source), .trigger_cycle = cycle}, state)) return;
+        if (is_proposer || state != TriggerState::kOverdue) receive_trigger(info.source, cycle, state);
+      });
       confirm_collection(list, info);
     });
     Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
@@ -120,6 +118,19 @@ class ArchiveNode final : public Node {
     for_each_repair_message<RecordChunk>(participant, [this](const RecordChunk& chunk, const MessageInfo& info) {
       if (is_valid(chunk.key, get_widest_layout(layout_))) collector_.receive_chunk(chunk, info.tail, true);
     });
+  }
+
+  /// Before it has caught up, an archive would take the records that the peer has, or that the retention rule has
+  /// deleted, for lost. The peer settles such a trigger at once, so one that stays unsettled needs an outcome.
+  [[nodiscard]] bool may_receive_trigger(RecordKey key, TriggerState state) {
+    if (exchange_.has_caught_up()) return true;
+    if (state == TriggerState::kSettled) return false;
+    if (collector_.is_catch_up_overdue()) return true;
+    for (; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const CatalogRecord* record = catalog_.find_record(key);
+      if (record == nullptr || !record->has_synced_outcome()) return false;
+    }
+    return true;
   }
 
   void receive_trigger(NodeId source, Cycle cycle, TriggerState state) {
@@ -135,6 +146,11 @@ class ArchiveNode final : public Node {
       return;
     }
     const bool is_settled = (first_record == nullptr || first_record->has_synced_outcome()) && expect_unit_records(key);
+    if (!is_settled && collector_.is_catch_up_overdue()) {
+      // An offer may have named only the first sensor, and report_records() adds the others only after the catch-up.
+      expect_unit_records(key);
+      collector_.schedule_unsettled_trigger(key);
+    }
     if (state == TriggerState::kOverdue || (is_settled && state != TriggerState::kSettled)) {
       send_reply(source, key, is_settled ? CreditKind::kTriggerSettled : CreditKind::kTriggerAccepted);
       if (is_settled) queue_superseded_records(key);

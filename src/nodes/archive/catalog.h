@@ -31,6 +31,8 @@ struct CatalogRecord {
   bool is_busy = false;
   /// The sensor timed out, and has not offered the record since.
   bool is_sensor_unreachable = false;
+  /// The sensor has freed the record, so it is not asked again before the other archive's catalog has been read.
+  bool is_freed_by_sensor = false;
   /// The sensor has offered the whole of a lost record, so it is asked before the other archive's loss is copied.
   bool is_offered_whole = false;
   /// The data file gives read errors, so the other archive's copy is to replace it.

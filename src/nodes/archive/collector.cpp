@@ -10,7 +10,7 @@ namespace {
 /// Units detect a grid fault a few cycles apart. A round among only the first would grant them too large a share.
 constexpr std::int64_t kFirstRoundDelaySteps = 5;
 constexpr std::int64_t kRecentDataSteps = 30;
-/// After a boot, the records that sensors offer wait this long for the peer's catalog.
+/// After a boot, offered records and unsettled triggers wait this long for the peer's catalog.
 constexpr std::int64_t kCatchUpTimeoutSteps = 300;
 /// How long the repairs that waited for one record of a sensor may start before its next one.
 constexpr std::int64_t kRepairPrioritySteps = 200;
@@ -96,9 +96,20 @@ void Collector::schedule_record(const CatalogRecord& record) {
 }
 
 void Collector::schedule_offered_record(const CatalogRecord& record) {
-  if (!exchange_.has_caught_up()) get_channel(record.entry.key).offered_keys.insert(record.entry.key);
+  if (!exchange_.has_caught_up()) get_channel(record.entry.key).priority_keys.insert(record.entry.key);
   schedule_record(record);
 }
+
+void Collector::schedule_unsettled_trigger(RecordKey key) {
+  if (exchange_.has_caught_up()) return;
+  for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+    const CatalogRecord* record = catalog_.find_record(key);
+    if (record == nullptr || record->was_damaged || record->is_freed_by_sensor) continue;
+    if (record->entry.stage == RecordStage::kTriggered) schedule_offered_record(*record);
+  }
+}
+
+bool Collector::is_catch_up_overdue() const { return !exchange_.has_caught_up() && step_count_ > kCatchUpTimeoutSteps; }
 
 void Collector::receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer) {
   Channel& spare_channel = get_spare_channel(get_channel(chunk.key));
@@ -116,6 +127,13 @@ void Collector::receive_chunk(const RecordChunk& chunk, ByteView samples, bool i
     return;
   }
   if (chunk.key != transfer.key) return;
+  if (!exchange_.has_caught_up() && chunk.kind == ChunkKind::kUnavailable &&
+      chunk.reason == RecordLossReason::kDiskError) {
+    // A sensor frees only a record that an archive has stored, so the unread part of the peer's catalog may have it.
+    transfer.record->is_freed_by_sensor = true;
+    channel.priority_keys.erase(transfer.key);
+    return abort_transfer(channel);
+  }
   if (transfer.reason == RecordLossReason::kNone && is_valid(chunk.reason)) transfer.reason = chunk.reason;
   if (chunk.kind == ChunkKind::kData && channel.window.add_chunk(chunk, samples)) {
     transfer.deadline_step = step_count_ + kSourceTimeoutSteps;
@@ -138,7 +156,7 @@ void Collector::step(std::span<const StorageCompletion> completions) {
     for (const auto& [key, record] : catalog_.get_records()) schedule_record(record);
   }
   flush_channels();
-  if (round_.empty() && step_count_ >= round_step_ && (exchange_.has_caught_up() || step_count_ > kCatchUpTimeoutSteps))
+  if (round_.empty() && step_count_ >= round_step_ && (exchange_.has_caught_up() || is_catch_up_overdue()))
     start_round();
   for (int count = 0; count < kMaxCreditsPerStep && !round_.empty(); ++count, round_.pop_back()) {
     if (round_.back()->transfer) send_credit(*round_.back());
@@ -193,7 +211,7 @@ void Collector::start_round() {
 }
 
 void Collector::open_channel(Channel& channel, bool may_repair) {
-  if (!exchange_.has_caught_up()) return open_first_transfer(channel, channel.offered_keys, Source::kSensor);
+  if (!exchange_.has_caught_up()) return open_first_transfer(channel, channel.priority_keys, Source::kSensor);
   // Sensors come first, because they may hold the only copy. But while records overlap, the sensor always has another
   // one, so the repairs get an interval after each.
   const bool has_repairs = !channel.queues[static_cast<std::size_t>(Source::kPeer)].empty();
@@ -288,7 +306,9 @@ void Collector::end_transfer(Channel& channel, Ending ending) {
 }
 
 void Collector::report_queue_unreachable(Channel& channel) {
-  for (const RecordKey& key : std::exchange(channel.queues[static_cast<std::size_t>(Source::kSensor)], {})) {
+  std::set<RecordKey>& queue =
+      exchange_.has_caught_up() ? channel.queues[static_cast<std::size_t>(Source::kSensor)] : channel.priority_keys;
+  for (const RecordKey& key : std::exchange(queue, {})) {
     CatalogRecord* record = catalog_.find_record(key);
     if (record == nullptr || choose_source(*record) != Source::kSensor) continue;
     record->is_sensor_unreachable = true;

@@ -22,6 +22,10 @@ class Collector {
   void schedule_record(const CatalogRecord& record);
   /// As schedule_record(), for a record that its sensor has just offered.
   void schedule_offered_record(const CatalogRecord& record);
+  /// Lets the pending records of `key`'s unsettled trigger start before the peer's catalog is read.
+  void schedule_unsettled_trigger(RecordKey key);
+  /// Returns whether the peer's catalog is still being read, and has taken too long for new records to wait.
+  [[nodiscard]] bool is_catch_up_overdue() const;
   /// Requires a valid key.
   void receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer);
   void step(std::span<const StorageCompletion> completions);
@@ -59,9 +63,9 @@ class Collector {
     std::int64_t repair_priority_end_step = 0;
     std::optional<Transfer> transfer;
     RecordQueues queues;
-    /// Only these are fetched while a long catalog of the peer is read. A sensor would report any other record lost,
-    /// although the peer may have it.
-    std::set<RecordKey> offered_keys;
+    /// The offered records and those of unsettled triggers. Only these are fetched while a long catalog of the peer is
+    /// read. A sensor would report any other record lost, although the peer may have it.
+    std::set<RecordKey> priority_keys;
   };
 
   [[nodiscard]] Channel& get_channel(const RecordKey& key);

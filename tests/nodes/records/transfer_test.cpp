@@ -344,13 +344,38 @@ TEST(Transfer, NeitherAHugeCatalogNorUnreachableRecordsDelayANewRecordAfterARest
   }
 }
 
+TEST(Transfer, AHugeCatalogDelaysNoLossAfterARestart) {
+  RecordStation station({"network.max_payload_bytes=512"});
+  restart_with_lost_records(station, 30'000, RecordLossReason::kSampleGap);
+  RecordStation::crash_node(station.get_sensor(1));
+  const Cycle trigger_cycle = station.close_trigger_contact();
+  station.run_cycles(1700);
+  EXPECT_EQ(station.get_outcome(0, 1, trigger_cycle).reason, RecordLossReason::kSourceUnreachable);
+}
+
+TEST(Transfer, AWipedArchiveReportsNoFreedRecordLostWhileItReadsAHugeCatalog) {
+  RecordStation station({"network.max_payload_bytes=512"});
+  restart_with_lost_records(station, 30'000, RecordLossReason::kSampleGap);
+  // The third sensor's timeout keeps the trigger unsettled after the others have freed their records.
+  RecordStation::crash_node(station.get_sensor(2));
+  const Cycle trigger_cycle = station.close_trigger_contact();
+  station.run_cycles(650);
+  ASSERT_EQ(station.get_outcome(1, 0, trigger_cycle).stage, RecordStage::kComplete);
+  station.restart_with_empty_disk(station.get_archive(1));
+  station.run_cycles(1000);
+  EXPECT_NE(station.get_outcome(1, 0, trigger_cycle).stage, RecordStage::kLost);
+}
+
 TEST(Transfer, AnArchiveThatStillReadsTheOthersCatalogKeepsTriggersFromExpiring) {
   const auto station = restart_with_large_catalogs();
   station->route_frame = [&](const RecordStation::Frame& frame, const TestNode& receiver) {
     const bool is_between_archives =
         receiver.role == NodeRole::kArchive && station->nodes.at(frame.get_header().source).role == NodeRole::kArchive;
-    // The archives would fetch a record that a sensor offers.
-    if (frame.get_header().topic == Topic::kRecordChunk) return std::vector<Cycle>();
+    // Without data the records stay pending, and the offers keep their transfers from timing out.
+    if (frame.get_header().topic == Topic::kRecordChunk &&
+        load_value<RecordChunk>(frame.payload.data() + sizeof(FrameHeader)).kind != ChunkKind::kOffer) {
+      return std::vector<Cycle>();
+    }
     return std::vector<Cycle>{is_between_archives ? 120 : 1};
   };
   const Cycle trigger_cycle = station->close_trigger_contact();
