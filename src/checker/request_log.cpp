@@ -58,6 +58,7 @@ std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vec
         if (was_queued(reply)) queues[{gateway, reply.unit}].push_back({window.start_ns, time_ns});
         return;
       }
+      if (found == attempt_indices.end() && !run.get_damage().empty()) return;
       if (found == attempt_indices.end() || attempts[found->second].has_reply()) {
         throw EvidenceError("the reply of {} at {} ns has attempt_id {}, which no unanswered request has",
                             layout.get_node_name(gateway), time_ns, reply.attempt_id);

@@ -26,7 +26,7 @@ struct RequestAttempt {
 };
 
 /// Returns `attempts`, which precede the window, and all later attempts to write, in the order in which they were sent.
-/// Throws EvidenceError for a reply without a request.
+/// Throws EvidenceError for a reply without a request, unless the recovery of `run` has reported missing rows.
 [[nodiscard]] std::vector<RequestAttempt> read_request_attempts(const StoredRun& run,
                                                                 std::vector<RequestAttempt> attempts = {});
 

@@ -65,7 +65,16 @@ void apply_named_tables(TableReader parent, NameTable names, const Function& app
 
 /// Rejects a glob in --set whose value no target gets, because a file has another one under each target's exact name.
 /// Release 0.2.0 stored every glob as exact names. Call it after the tables of `parent` have been validated.
-void reject_ineffective_overrides(TableReader parent, NameTable names) {
+/// visit_fields(config, visitor) visits the fields of a `Config`.
+template <typename Config, typename Function>
+void reject_ineffective_overrides(TableReader parent, NameTable names, const Function& visit_fields) {
+  const auto format_stored_value = [&](TableReader table, const std::string& key) {
+    Config config;
+    visit_fields(config, table);
+    TableWriter values;
+    visit_fields(config, values);
+    return values.remove_key(key);
+  };
   std::vector<std::string> globs;
   std::map<Target, TableReader> exact_tables;
   for (const std::string& pattern : parent.get_keys()) {
@@ -75,17 +84,26 @@ void reject_ineffective_overrides(TableReader parent, NameTable names) {
       exact_tables.emplace(names.match_pattern(pattern)->front(), parent.get_table(pattern));
     }
   }
-  for (auto& [index, table] : parent.split_values(globs)) {
+  auto tables = parent.split_values(globs);
+  std::ranges::reverse(tables);
+  std::map<std::string, std::set<Target>> later_targets;
+  for (auto& [index, table] : tables) {
     for (const std::string& key : table.list_dotted_keys()) {
       const toml::node& value = *table.find_value(key);
+      if (!is_override(value.source())) continue;
+      const auto matches = names.match_pattern(globs[index]);
+      std::vector<Target> targets;
+      for (const Target target : *matches) {
+        if (later_targets[key].insert(target).second) targets.push_back(target);
+      }
+      const std::string stored_value = format_stored_value(table, key);
       const auto is_overridden = [&](Target target) {
         const auto exact_table = exact_tables.find(target);
         const toml::node* exact = exact_table == exact_tables.end() ? nullptr : exact_table->second.find_value(key);
         return exact != nullptr && !is_override(exact->source()) &&
-               (exact->is_number() ? exact->value<double>() != value.value<double>()
-                                   : toml::node_view(exact) != toml::node_view(value));
+               format_stored_value(exact_table->second, key) != stored_value;
       };
-      if (is_override(value.source()) && std::ranges::all_of(*names.match_pattern(globs[index]), is_overridden)) {
+      if (!targets.empty() && std::ranges::all_of(targets, is_overridden)) {
         throw InputError(
             "{}: has no effect, because the file sets {} under the exact name of every match, which "
             "overrides a glob; use those names",
@@ -258,8 +276,10 @@ PlantConfig read_plant(TableReader& root) {
                        }
                        table.reject_unknown_keys();
                      });
-  reject_ineffective_overrides(root.get_table("unit"), NameTable::list_units(plant.layout));
-  reject_ineffective_overrides(root.get_table("link"), NameTable::list_links(plant.topology));
+  reject_ineffective_overrides<UnitConfig>(root.get_table("unit"), NameTable::list_units(plant.layout),
+                                           [](UnitConfig& unit, auto& visitor) { visit_unit_sections(unit, visitor); });
+  reject_ineffective_overrides<Device>(root.get_table("link"), NameTable::list_links(plant.topology),
+                                       [](Device& device, auto& visitor) { visit_link_fields(device, visitor); });
   return plant;
 }
 

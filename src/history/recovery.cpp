@@ -31,7 +31,8 @@ std::vector<IndexRecord> migrate_index_log(ByteView log) {
   std::vector<IndexRecord> records;
   for (std::size_t offset = sizeof(TimeNs); offset + sizeof(BlockEntry) <= log.size(); offset += sizeof(BlockEntry)) {
     const auto entry = load_value<BlockEntry>(&log[offset]);
-    if (is_valid_entry(entry)) records.push_back({entry, load_value<TimeNs>(log.data())});
+    if (is_valid_entry(entry))
+      records.push_back({.entry = entry, .start_ns = load_value<TimeNs>(log.data()), .format_version = 1});
   }
   return records;
 }
@@ -59,6 +60,7 @@ class HistoryRecovery {
   void add_segments(const std::filesystem::path& directory, bool selects_events) {
     for (const std::filesystem::path& path : list_segments(directory)) {
       std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
+      if (!records.empty()) history_.format_version = records[0].format_version;
       const std::string content = exists(path) ? read_file(path) : "";
       report_unindexed_blocks(get_index_log_path(path), std::as_bytes(std::span(content)), records);
       remove_damaged_blocks(path, std::as_bytes(std::span(content)), records);
@@ -75,7 +77,7 @@ class HistoryRecovery {
   }
 
   RecoveredHistory take_history() {
-    history_.format_version = buffers_.get_format_version();
+    if (buffers_.get_format_version() != 0) history_.format_version = buffers_.get_format_version();
     history_.segments.push_back(buffers_.make_segment(last_entries_));
     for (const RecoveredSegment& segment : history_.segments) {
       for (const BlockEntry& entry : segment.index) {

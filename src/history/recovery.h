@@ -55,7 +55,7 @@ struct RecoveredHistory {
   std::int64_t row_count = 0;
   /// For each damaged file, a message with its path, the cause and the rows that `segments` therefore lack.
   std::vector<std::string> damage;
-  /// Of the buffer file; 0 if that is unreadable.
+  /// Of the buffer file or, if that is unreadable, of the index logs; 0 without either.
   std::uint32_t format_version = 0;
 };
 

@@ -184,9 +184,9 @@ void StoredRun::recover_run() try {
   for (const TimeInterval& missing : find_missing_intervals(history, cycle_ns)) {
     const bool has_cause = !damage_.empty();
     if (!has_cause) damage_.push_back(get_history_directory(directory_).string() + " lacks a segment or a part of one");
-    damage_.back() +=
-        fmt::format("{}. Missing: rows between {:.3f} and {:.3f} ms", has_cause ? ". The history has a gap" : "",
-                    to_ms(missing.start_ns), to_ms(missing.end_ns));
+    damage_.back() += fmt::format(
+        "{}. Missing: rows between {:.3f} and {:.3f} ms, and up to {} earlier ones of each stream",
+        has_cause ? ". The history has a gap" : "", to_ms(missing.start_ns), to_ms(missing.end_ns), kMaxBlockRowCount);
   }
   history_ = std::make_unique<HistoryReader>(std::move(history), get_history_directory(directory_));
 } catch (const std::runtime_error& error) {

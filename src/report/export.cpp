@@ -93,6 +93,8 @@ class TableExporter {
 
   void export_setpoints() const {
     sink_("request_id,unit,value_pu,sent_us,replied_us,result,version,mode,gateway,reason\n");
+    // A reply can be among the missing rows of a damaged history.
+    const std::string_view missing_reply_reason = run_.get_damage().empty() ? "no_reply" : "damaged_history";
     for (const RequestAttempt& attempt : read_request_attempts(run_)) {
       const ClientRequest& request = attempt.request;
       const bool is_selected = matches_unit(request.unit) ||
@@ -101,7 +103,7 @@ class TableExporter {
       export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),
                  make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), attempt.reply.result, attempt.reply.version,
                  request.mode, layout_.get_node_name(attempt.gateway),
-                 attempt.has_reply() ? get_name(attempt.reply.reason) : "no_reply");
+                 attempt.has_reply() ? get_name(attempt.reply.reason) : missing_reply_reason);
     }
   }
 

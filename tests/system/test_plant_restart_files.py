@@ -230,6 +230,18 @@ def test_override_that_exact_names_make_ineffective_is_refused(key, stored_value
                "--set", 'link."a.hall/up".rate_mbit_s=200')
 
 
+@pytest.mark.parametrize("assignments", [
+    ['unit."*".regulator.plugin=my_law.so'], ['link."?.hall/up".delay_us=12.3456'],
+    ['unit."u0[12]".generator.h=5', 'unit."*".generator.h=3']])
+def test_override_that_gives_the_stored_value_is_accepted(assignments):
+    Path("my_law.so").touch()
+    unit = f'{{generator.h = 3.0, regulator.plugin = "{Path("my_law.so").absolute()}"}}'
+    stored = write_scenario(f"""plant.unit_count = 2
+        unit = {{u01 = {unit}, u02 = {unit}}}
+        link = {{"a.hall/up".delay_us = 12.346, "b.hall/up".delay_us = 12.346}}""")
+    run_peerex("show", stored, *(f"--set={assignment}" for assignment in assignments))
+
+
 def test_glob_that_all_present_targets_override_applies_to_an_added_unit():
     source = write_scenario("""plant.unit_count = 1
         unit = {"*".generator.setpoint_pu = 1.03, u01.generator.setpoint_pu = 1.02}
