@@ -4,6 +4,7 @@
 #include "cli/stored_run_options.h"
 #include "core/file_lock.h"
 #include "history/evidence_error.h"
+#include "history/recovery.h"
 #include "operator/plant/plant_directory.h"
 #include "report/cascade_report.h"
 #include "report/report.h"
@@ -19,7 +20,9 @@ class CheckCommand : public Subcommand {
   }
 
   int run_command() override {
-    if (PlantDirectory(run_directory_).is_running(kLockTimeout))
+    const PlantDirectory plant(run_directory_);
+    // Only a killed plant is waited for: an `up` can follow a `down` at once, and move the run.
+    if (plant.is_running() && (plant.is_running(kLockTimeout) || !has_unfinished_history(run_directory_)))
       throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory_.string());
     if (is_cascade_directory(run_directory_)) {
       const CascadeReport report = check_cascade(run_directory_, job_count_);

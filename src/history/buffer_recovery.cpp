@@ -43,7 +43,10 @@ std::optional<std::string> BufferRecovery::add_buffers(ByteView& buffers) {
         buffers.size() < sizeof(RowBufferHeader) ? RowBufferHeader() : load_value<RowBufferHeader>(buffers.data());
     if (header.stream_count == 0 && offset >= initialised_size) return std::nullopt;
     format_version_ = std::max(format_version_, header.format_version);
-    if (offset == 0) initialised_size = header.initialised_size;
+    if (offset == 0) {
+      initialised_size = header.initialised_size;
+      last_block_checksum_ = header.last_block_checksum;
+    }
     if (header.format_version > kRecoveryFormatVersion) {
       return fmt::format("has a buffer of format version {}; this program reads versions 1 to {}",
                          header.format_version, kRecoveryFormatVersion);

@@ -18,6 +18,7 @@ class BufferRecovery {
 
   /// Returns 0 if the file has no buffer.
   [[nodiscard]] std::uint32_t get_format_version() const { return format_version_; }
+  [[nodiscard]] std::uint32_t get_last_block_checksum() const { return last_block_checksum_; }
 
  private:
   struct Lane {
@@ -39,6 +40,7 @@ class BufferRecovery {
   std::shared_ptr<const FileDescriptor> file_;
   std::uint64_t file_size_ = 0;
   std::uint32_t format_version_ = 0;
+  std::uint32_t last_block_checksum_ = 0;
   std::vector<Lane> lanes_;
 };
 

@@ -1,6 +1,7 @@
 #include "history/recovery.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <map>
@@ -52,6 +53,13 @@ std::vector<IndexRecord> read_index_log(const std::filesystem::path& path) {
   return records.empty() ? migrate_index_log(log) : records;
 }
 
+/// Waits for a killed writer's processes to exit. A writer that finishes meanwhile deletes the file.
+bool is_abandoned(const std::filesystem::path& buffer_path) {
+  const FileDescriptor file = open_file(buffer_path, O_RDONLY);
+  struct stat status {};
+  return try_lock_file(file, LockMode::kShared, kLockTimeout) && fstat(file.get(), &status) == 0 && status.st_nlink > 0;
+}
+
 class HistoryRecovery {
  public:
   explicit HistoryRecovery(const std::filesystem::path& buffer_path) : buffers_(buffer_path, history_.damage) {}
@@ -62,6 +70,8 @@ class HistoryRecovery {
       std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
       if (!records.empty()) history_.format_version = records[0].format_version;
       const std::string content = exists(path) ? read_file(path) : "";
+      for (const IndexRecord& record : records)
+        has_last_block_ |= static_cast<std::uint32_t>(record.entry.checksum) == buffers_.get_last_block_checksum();
       report_unindexed_blocks(get_index_log_path(path), std::as_bytes(std::span(content)), records);
       remove_damaged_blocks(path, std::as_bytes(std::span(content)), records);
       if (records.empty()) continue;
@@ -78,6 +88,7 @@ class HistoryRecovery {
 
   RecoveredHistory take_history() {
     if (buffers_.get_format_version() != 0) history_.format_version = buffers_.get_format_version();
+    history_.lacks_newest_blocks = buffers_.get_last_block_checksum() != 0 && !has_last_block_;
     history_.segments.push_back(buffers_.make_segment(last_entries_));
     for (const RecoveredSegment& segment : history_.segments) {
       for (const BlockEntry& entry : segment.index) {
@@ -131,6 +142,7 @@ class HistoryRecovery {
   RecoveredHistory history_{.window = {0, 0}};
   BufferRecovery buffers_;
   std::map<StreamId, BlockEntry> last_entries_;
+  bool has_last_block_ = false;
 };
 
 }  // namespace
@@ -159,7 +171,7 @@ void remove_recovery_files(const std::filesystem::path& run_directory) {
 
 RecoveredHistory recover_history(const std::filesystem::path& run_directory) try {
   const std::filesystem::path buffer_path = get_row_buffer_path(run_directory);
-  if (exists(buffer_path) && !try_lock_file(open_file(buffer_path, O_RDONLY), LockMode::kShared, kLockTimeout)) {
+  if (exists(buffer_path) && !is_abandoned(buffer_path)) {
     throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
   }
   HistoryRecovery recovery(buffer_path);

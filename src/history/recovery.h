@@ -22,7 +22,9 @@ struct RowBufferHeader {
   /// These two reveal damage, and are 0 in format version 1.
   std::array<StreamId, kBufferLaneCount> inverted_streams{};
   /// In the file's first header, the size of the initialised buffers.
-  std::uint64_t initialised_size = 0;
+  std::uint32_t initialised_size = 0;
+  /// In the file's first header, the low half of the newest written block's checksum; 0 before format version 4.
+  std::uint32_t last_block_checksum = 0;
   /// The CRC-32C of each lane's used rows, from kRowChecksumFormatVersion on. It is stored after each row.
   std::array<std::uint32_t, kBufferLaneCount> row_crc32cs{};
 
@@ -55,6 +57,8 @@ struct RecoveredHistory {
   std::int64_t row_count = 0;
   /// For each damaged file, a message with its path, the cause and the rows that `segments` therefore lack.
   std::vector<std::string> damage;
+  /// No index log has the block that the buffer file names as the newest.
+  bool lacks_newest_blocks = false;
   /// Of the buffer file or, if that is unreadable, of the index logs; 0 without either.
   std::uint32_t format_version = 0;
 };

@@ -127,9 +127,17 @@ RowBuffers::Lane RowBuffers::allocate_lane(StreamId stream) {
   std::atomic_signal_fence(std::memory_order_release);
   std::byte* const rows = reinterpret_cast<std::byte*>(header + 1) + header->stream_count++ * get_row_size(stream);
   std::atomic_signal_fence(std::memory_order_release);
-  if (used_bytes_ > 0) reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = used_bytes_;
+  if (used_bytes_ > 0)
+    reinterpret_cast<RowBufferHeader*>(memory_)->initialised_size = static_cast<std::uint32_t>(used_bytes_);
   return {rows, has_file() || memory_ == nullptr ? nullptr : rows + spare_offset_, header->streams[0],
           &header->row_crc32cs[header->stream_count - 1]};
+}
+
+void RowBuffers::set_last_block(std::uint64_t checksum) {
+  if (!has_file()) return;
+  const std::scoped_lock lock(mutex_);
+  if (used_bytes_ > 0)
+    reinterpret_cast<RowBufferHeader*>(memory_)->last_block_checksum = static_cast<std::uint32_t>(checksum);
 }
 
 void RowBuffers::mark_unused(std::span<std::byte> lane, std::size_t row_size) const {

@@ -35,6 +35,8 @@ class RowBuffers {
   [[nodiscard]] Lane allocate_lane(StreamId stream);
   /// See HistoryWriter::populate_buffers().
   void populate_periodic_buffers(bool includes_spare_rows) const;
+  /// Thread-safe. Lets recovery detect the loss of the newest segment.
+  void set_last_block(std::uint64_t checksum);
   /// Hides the rows that begin a lane from recovery.
   void mark_unused(std::span<std::byte> lane, std::size_t row_size) const;
   [[nodiscard]] bool has_file() const { return file_.get() >= 0; }

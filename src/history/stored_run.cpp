@@ -188,6 +188,12 @@ void StoredRun::recover_run() try {
         "{}. Missing: rows between {:.3f} and {:.3f} ms, and up to {} earlier ones of each stream",
         has_cause ? ". The history has a gap" : "", to_ms(missing.start_ns), to_ms(missing.end_ns), kMaxBlockRowCount);
   }
+  if (history.lacks_newest_blocks) {
+    if (damage_.empty())
+      damage_.push_back(get_history_directory(directory_).string() + " lacks the end of its segments");
+    damage_.back() +=
+        fmt::format(". Missing: the newest written blocks, each with up to {} rows of one stream", kMaxBlockRowCount);
+  }
   history_ = std::make_unique<HistoryReader>(std::move(history), get_history_directory(directory_));
 } catch (const std::runtime_error& error) {
   damage_.emplace_back(error.what());

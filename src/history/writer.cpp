@@ -188,13 +188,15 @@ class HistoryWriter::Implementation {
     write_blocks(segments_, stream, rows);
   }
 
-  static void write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
+  void write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
     const std::size_t row_size = get_row_size(stream);
     while (!remaining_rows.empty()) {
       const ByteView rows = remaining_rows.first(std::min(remaining_rows.size(), kMaxBlockRowCount * row_size));
       remaining_rows = remaining_rows.subspan(rows.size());
       const ByteView block = encode_block(rows, row_size);
-      segments.write_block(describe_block(stream, rows, block), block);
+      const BlockEntry entry = describe_block(stream, rows, block);
+      segments.write_block(entry, block);
+      if (stream != kEventStream) buffers_.set_last_block(entry.checksum);
     }
   }
 

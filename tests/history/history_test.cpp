@@ -130,7 +130,8 @@ void add_replay_checksum(const RunDirectory& directory) {
 
 // The writer's destructor writes nothing, so it leaves what a kill leaves.
 TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
-  EXPECT_TRUE(rc::check([] {
+  bool is_first_case = true;
+  EXPECT_TRUE(rc::check([&] {
     const std::int64_t row_count = *rc::gen::resize(100, rc::gen::inRange<std::int64_t>(1, kRowCount));
     const std::uint64_t retention_bytes = *rc::gen::element(0, 15'000);
     const RunDirectory directory;
@@ -141,7 +142,9 @@ TEST(History, RecoversEveryRetainedRowOfAnUnfinishedRun) {
         for (int source = 0; source < kSourceCount; ++source) writer.append(source, index, make_row(source, index));
         writer.append(0, index, EventRow{});
       }
-      RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRecover), EvidenceError);
+      // The refusal takes kLockTimeout, and does not depend on the rows.
+      if (std::exchange(is_first_case, false))
+        RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRecover), EvidenceError);
     }
     RC_ASSERT_THROWS_AS(StoredRun(directory.get_path(), UnfinishedRun::kRefuse), EvidenceError);
     const StoredRun run(directory.get_path(), UnfinishedRun::kRecover);
@@ -244,6 +247,20 @@ TEST_F(KilledRun, ReportsASegmentThatWasDeletedWithItsIndex) {
   remove(segment_path);
   remove(index_path);
   EXPECT_TRUE(reports_damage("lacks a segment"));
+}
+
+TEST(Recovery, ReportsADeletedNewestSegmentWithoutMachineRows) {
+  const RunDirectory directory;
+  {
+    HistoryWriter writer(directory.get_path(), kLayout, {.is_recoverable = true});
+    add_replay_checksum(directory);
+    writer.append(0, 0, MachineObservation{});
+    for (std::int64_t index = 0; index < kRowCount; ++index) writer.append(0, index, make_row(0, index));
+  }
+  const std::filesystem::path segment_path = get_history_directory(directory.get_path()) / "main-000000.segment";
+  EXPECT_TRUE(StoredRun(directory.get_path(), UnfinishedRun::kRecover).get_damage().empty());
+  ASSERT_TRUE(remove(segment_path) && remove(get_index_log_path(segment_path)));
+  EXPECT_EQ(StoredRun(directory.get_path(), UnfinishedRun::kRecover).get_damage().size(), 1);
 }
 
 TEST_F(KilledRun, ReportsEachOfTwoDeletedSegments) {

@@ -39,7 +39,9 @@ def test_damaged_block_of_requests_costs_only_its_rows():
     segment.write_bytes(content)
     intact_setpoints = read_rows("setpoints", 3)
     missing_count = len(setpoints) - len(intact_setpoints)
-    assert 0 < missing_count <= BLOCK_ROW_COUNT and intact_setpoints == setpoints[missing_count:]
+    assert 0 < missing_count <= BLOCK_ROW_COUNT
+    assert intact_setpoints == [row if row["replied_us"] else row | {"reason": "damaged_history"}
+                                for row in setpoints[missing_count:]]
     assert read_rows("records", 3) == records
 
 

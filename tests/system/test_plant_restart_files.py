@@ -345,7 +345,8 @@ def test_up_refuses_a_first_cycle_that_leaves_no_range_for_later_runs():
 
 @pytest.mark.parametrize("arguments, lock_path, expected_status", [
     (["export", "plant", "events"], "plant/history/unfinished/buffers", 0), (["check", "plant"], "plant/operator", 3)])
-def test_killed_plant_is_not_called_running_while_its_nodes_exit(arguments, lock_path, expected_status):
+@pytest.mark.parametrize("is_finishing", [False, True])
+def test_killed_plant_is_not_called_running_while_its_nodes_exit(arguments, lock_path, expected_status, is_finishing):
     with start_plant(*SMALL_PLANT) as plant:
         plant.wait_for_time(100)
     lock = os.open(lock_path, os.O_RDONLY)
@@ -354,5 +355,7 @@ def test_killed_plant_is_not_called_running_while_its_nodes_exit(arguments, lock
     trace.touch()
     with start_peerex("-o", trace, "-e", "trace=flock", PROGRAM, *arguments, program="strace") as process:
         wait_until(lambda: "EAGAIN" in trace.read_text())
+        if is_finishing:
+            shutil.rmtree("plant/history/unfinished")
         os.close(lock)
-        assert "still running" not in wait_for_exit(process, expected_status)
+        assert ("still running" in wait_for_exit(process, 3 if is_finishing else expected_status)) == is_finishing
