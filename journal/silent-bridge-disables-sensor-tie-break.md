@@ -6,6 +6,5 @@
 - **Fix:** the tie is also broken in those cycles, unless the supply is independent. The 2 s delay after a transient still applies.
 - **Result:** of 943 random runs with three wrong sensors, 130 improved, and none had a new trip or was further from the twin by 10% plus 0.2 points.
 - **Cost:** two of those 6 s runs stay nearer to the twin but end `undecided` instead of `pass`. Both pass in 12 s.
-- **Left:** with an independent supply a tie lasts, and a load rejection during it can trip the unit on overvoltage (GENROU, SEXS, gain 0.7), as in the previous release. No fix was tried.
-  `test_load_rejection_during_a_tie_does_not_trip_a_unit_with_an_independent_supply` is an expected failure.
+- **Left:** with an independent supply a tie lasts, unless it [hides an overvoltage](sensor-tie-hides-overvoltage.md).
 - **Test:** `test_three_drifting_sensors_are_excluded_beside_silent_bridges`.

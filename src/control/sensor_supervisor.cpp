@@ -33,6 +33,10 @@ constexpr int kMinTieCount = 4;
 constexpr double kMaxSteadyFieldChangePu = 0.1;
 /// The rotor swing and the transient flux decay in this time.
 constexpr double kTransientDecayS = 2;
+/// After a longer gap in the samples, a steady state is a better guess of the fluxes than their last values.
+constexpr double kMaxObserverGapS = 0.02;
+/// The observer has started in a steady state if its uncertainty stays within the tolerance for this long.
+constexpr double kSteadyStartTimeS = 0.1;
 
 constexpr std::uint8_t kFrozenCycleCount = 30;
 /// With less noise than this, a healthy voltage can keep its float value while the field current changes a little.
@@ -59,6 +63,8 @@ SensorSupervisor::SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, 
     : min_field_change_pu_(noise_rms_pu < kMinVisibleNoisePu ? kNoiselessFieldChangePu : 0),
       tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * noise_rms_pu)),
       cycle_s_(cycle_s),
+      max_setpoint_pu_(unit.regulator.setpoint_max_pu),
+      observer_(unit.generator, cycle_s),
       estimator_(unit) {}
 
 void SensorSupervisor::update(std::span<const SensorSample> samples, const SelectedMeasurement& selected,
@@ -67,6 +73,8 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
   std::uint8_t valid_mask = 0;
   std::uint8_t near_mask = 0;
   std::uint8_t far_mask = 0;
+  float min_voltage_pu = HUGE_VALF;
+  float max_voltage_pu = -HUGE_VALF;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     if (samples[index].cycle < selected.oldest_sample_cycle) continue;
     const SampleValues& values = samples[index].values;
@@ -75,6 +83,8 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
     assign_bit(valid_mask, index, std::isfinite(values[kVoltageIndex]));
     assign_bit(near_mask, index, distance_pu <= tolerance_pu_ / 2);
     assign_bit(far_mask, index, !(distance_pu <= tolerance_pu_));
+    min_voltage_pu = std::min(min_voltage_pu, values[kVoltageIndex]);
+    max_voltage_pu = std::max(max_voltage_pu, values[kVoltageIndex]);
   }
   // The median of an even split lies between the two groups, and outvotes neither.
   const std::uint8_t blameless_mask = near_mask == 0 ? selected.sensor_mask : near_mask;
@@ -83,6 +93,8 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
 
   const double estimate_pu = update_estimate(selected.measurement, command);
   const bool is_tie = near_mask == 0 && std::popcount(selected.sensor_mask) >= kMinTieCount;
+  update_observer(selected, is_tie);
+  if (near_mask == valid_mask && near_mask != 0) observer_.compare_voltage(min_voltage_pu, max_voltage_pu);
   const bool has_rotor_settled = update_transient_age_s(selected.measurement, is_tie) >= kTransientDecayS;
   const bool is_contradicted = std::abs(median_pu - estimate_pu) > kEstimateToleranceFactor * tolerance_pu_;
   if (near_mask != valid_mask || is_contradicted || has_progress_ || implausible_mask_ != 0) {
@@ -94,6 +106,16 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
       // The median of a tie is wrong in any case, and the estimate fails while the bridges fire different commands.
       references = find_references(samples, selected.sensor_mask, median_pu, find_best_reading_pu(samples, selected));
       references.estimate_pu = kNan;
+    }
+    if (is_tie && has_observer_converged()) {
+      const References observed = find_references(samples, selected.sensor_mask, median_pu, observer_.get_voltage_pu());
+      // The regulator does not correct an overvoltage that the median hides, so the protection would trip the unit.
+      if (observed.is_nearest_shared &&
+          observed.nearest_pu > std::max(max_setpoint_pu_, median_pu + kEstimateToleranceFactor * tolerance_pu_) &&
+          observer_.is_better_voltage(observed.nearest_pu, median_pu)) {
+        references = observed;
+        references.is_overvoltage = true;
+      }
     }
     update_plausibility(samples, valid_mask, selected.measurement, references);
     update_probation(samples.size());
@@ -118,6 +140,22 @@ double SensorSupervisor::update_transient_age_s(const Measurement& median, bool 
     if (!is_tie) transient_age_s_ = 0;
   }
   return transient_age_s_;
+}
+
+void SensorSupervisor::update_observer(const SelectedMeasurement& selected, bool is_tie) {
+  const double time_s = static_cast<double>(selected.oldest_sample_cycle) * cycle_s_;
+  if (std::abs(time_s - std::exchange(observer_time_s_, time_s)) > kMaxObserverGapS + cycle_s_) observer_.reset();
+  observer_age_s_ += cycle_s_;
+  if (std::isnan(observer_.get_voltage_pu())) {
+    has_steady_start_ = !is_tie;
+    observer_age_s_ = 0;
+  }
+  observer_.update(selected.measurement);
+  if (observer_age_s_ < kSteadyStartTimeS) has_steady_start_ &= observer_.get_uncertainty_pu() <= tolerance_pu_;
+}
+
+bool SensorSupervisor::has_observer_converged() const {
+  return observer_age_s_ >= (has_steady_start_ ? kSteadyStartTimeS : kTransientDecayS);
 }
 
 void SensorSupervisor::readmit_recovering_sensors() {
@@ -211,7 +249,8 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
     float& probation = states_[index].probation;
     if (is_implausible) {
       progress = has_recovered(reading, references) ? progress + static_cast<float>(cycle_s_ / kRecoveryTimeS) : 0;
-    } else if (!std::isnan(estimate_pu) || !std::isnan(references.nearest_pu)) {
+    } else if (!std::isnan(estimate_pu) || !std::isnan(references.nearest_pu) || estimator_.has_independent_supply()) {
+      // An independent supply normally has no estimate, but evidence and probation must expire.
       const double error_pu = compute_error_pu(reading, references, 1);
       probation = std::max(probation - expiry, 0.0F);
       progress = error_pu > 0 ? progress + static_cast<float>(error_pu * cycle_s_ / kErrorIntegralPuS)
@@ -237,13 +276,17 @@ void SensorSupervisor::update_plausibility(std::span<const SensorSample> samples
 
 double SensorSupervisor::compute_error_pu(const Measurement& reading, const References& references,
                                           double margin) const {
+  const auto is_better_voltage = [&](double voltage_pu) {
+    if (references.is_overvoltage) return observer_.is_better_voltage(voltage_pu, reading.voltage_pu);
+    return estimator_.is_better_voltage(reading, voltage_pu);
+  };
   const double gap_pu = std::abs(reading.voltage_pu - references.nearest_pu);
-  if (gap_pu > margin * tolerance_pu_ && estimator_.is_better_voltage(reading, references.nearest_pu)) {
+  if (gap_pu > margin * tolerance_pu_ && is_better_voltage(references.nearest_pu)) {
     return references.is_nearest_shared ? kMaxErrorPu : std::min(gap_pu, kMaxErrorPu);
   }
   const double error_pu = std::abs(reading.voltage_pu - references.estimate_pu);
-  const bool is_wrong = error_pu > margin * kEstimateToleranceFactor * tolerance_pu_ &&
-                        estimator_.is_better_voltage(reading, references.estimate_pu);
+  const bool is_wrong =
+      error_pu > margin * kEstimateToleranceFactor * tolerance_pu_ && is_better_voltage(references.estimate_pu);
   return is_wrong ? std::min(error_pu, kMaxErrorPu) : 0;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/flux_observer.h"
 #include "control/selection.h"
 #include "control/voltage_estimator.h"
 
@@ -51,12 +52,16 @@ class SensorSupervisor {
     double nearest_pu;
     /// Another sensor agrees with nearest_pu.
     bool is_nearest_shared;
+    /// estimate_pu is the observer's, and confirms the higher half of a tie, which is above max_setpoint_pu_.
+    bool is_overvoltage = false;
   };
 
   [[nodiscard]] double update_estimate(const Measurement& median, double command);
   /// Returns the time since the last step of the field current, which only a switching in the grid causes, or its last
   /// large change without a tie. A tie changes the field current itself.
   [[nodiscard]] double update_transient_age_s(const Measurement& median, bool is_tie);
+  void update_observer(const SelectedMeasurement& selected, bool is_tie);
+  [[nodiscard]] bool has_observer_converged() const;
   /// Gives two sensors that disagree a third for their vote: an excluded one that was right in the previous cycle.
   void readmit_recovering_sensors();
   void update_probation(std::size_t sensor_count);
@@ -79,16 +84,23 @@ class SensorSupervisor {
   std::uint8_t intermittent_mask_ = 0;
   bool has_progress_ = false;
   bool has_probation_ = false;
+  /// Nothing has contradicted the steady state that the observer started from.
+  bool has_steady_start_ = false;
   float adopted_probation_ = 0;
   float min_field_change_pu_;
   double tolerance_pu_;
   double cycle_s_;
+  double max_setpoint_pu_;
+  /// The time of the observer's last sample.
+  double observer_time_s_ = 0;
+  double observer_age_s_ = 0;
   double last_field_current_pu_ = NAN;
   double steady_field_current_pu_ = NAN;
   double transient_age_s_ = HUGE_VAL;
   double last_estimate_pu_ = 0;
   double estimate_age_s_ = HUGE_VAL;
   std::array<SensorState, kMaxSensorsPerUnit> states_;
+  FluxObserver observer_;
   VoltageEstimator estimator_;
 };
 

@@ -5,8 +5,6 @@
 namespace peerex {
 namespace {
 
-/// Below this voltage, the powers are too small to give the stator current.
-constexpr double kMinVoltagePu = 0.05;
 constexpr double kMinFieldCurrentPu = 0.05;
 /// The field current that the flashing source can cause, relative to flashing_end_pu.
 constexpr double kFlashingCurrentRatio = 1.25;

@@ -10,6 +10,8 @@ class VoltageEstimator {
  public:
   /// The division by a smaller command would amplify the noise of the field voltage.
   static constexpr double kMinCommand = 0.01;
+  /// Below this voltage, the powers are too small to give the stator current.
+  static constexpr double kMinVoltagePu = 0.05;
 
   explicit VoltageEstimator(const UnitConfig& unit);
 

@@ -34,3 +34,39 @@ def test_setpoint_step_beside_paused_bridges_does_not_exclude_the_correct_sensor
     run_unit(8000, settings, events, 1)
     if "u01.c1,u01.s4,sensor_rejected,1" in run_peerex("export", "run", "alarms").stdout:
         pytest.fail("the correct sensor s4 is excluded")
+
+
+def test_alarms_clear_after_repeated_overvoltage_ties_with_an_independent_supply():
+    run_unit(7000, 'regulator.model = "SEXS"',
+             ['{at_ms = 200, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, '
+              "duration_ms = 1000, repeat_count = 2, repeat_interval_ms = 1200}"], 1)
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    last_states = {row["subject"]: row["active"] for row in rows if row["alarm"] == "sensor_rejected"}
+    assert last_states == {"u01.s1": "0", "u01.s2": "0", "u01.s3": "0"}
+
+
+@pytest.mark.parametrize("parameter_spread, status", [(0.05, 3), pytest.param(0.5, 1, marks=[
+    pytest.mark.known_bug,
+    pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/sensor-tie-hides-overvoltage.md")])])
+def test_tie_that_begins_after_a_load_rejection_does_not_trip_the_unit(parameter_spread, status):
+    events = ['{at_ms = 970, type = "load_rejection", target = "u01"}',
+              '{at_ms = 1070, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.2}']
+    if "tripped" in run_unit(3000, f'regulator.model = "SEXS"\ngenerator.parameter_spread = {parameter_spread}\n'
+                             "generator.active_power_pu = 0.6\nseed = 100869", events, status):
+        pytest.fail("the overvoltage protection tripped the unit")
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/silent-witness-excludes-correct-sensors.md")
+def test_soft_start_does_not_exclude_the_correct_sensors():
+    settings = """seed = 1089
+        start = "cold"
+        plant.bridges_per_unit = 2
+        generator = {model = "GENROU", xd = 2.0967, xq = 1.8969, xq_p = 0.5966, tqo_p = 0.5212, tqo_pp = 0.0396, \
+                     tdo_pp = 0.0736, xd_pp = 0.1945, xd_p = 0.3345, xl = 0.128, tdo_p = 8.0248, \
+                     breaker_closed = false}"""
+    drift = '{at_ms = 413, type = "sensor_fault", target = "u01.s[145]", mode = "gain", gain = 1.1, ramp_ms = 4000}'
+    run_unit(6000, settings, [drift], 3)
+    if "u01.c1,u01.s2,sensor_rejected,1" in run_peerex("export", "run", "alarms").stdout:
+        pytest.fail("the correct sensor s2 is excluded")

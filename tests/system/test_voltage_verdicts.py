@@ -98,7 +98,7 @@ def test_three_drifting_sensors_are_excluded_beside_silent_bridges(bridge_count,
 
 @pytest.mark.parametrize("settings, events, ramp, status, max_pct", [
     ('regulator.model = "SEXS"', ['{at_ms = 500, type = "load_rejection", target = "u01"}'],
-     "at_ms = 1000, gain = 0.7, ramp_ms = 1000", 1, 20),
+     "at_ms = 1000, gain = 0.7, ramp_ms = 1000", 0, 10),
     ("seed = 61\nplant.bridges_per_unit = 3", ['{at_ms = 100, type = "crash", target = "u01.b[23]"}',
                                                '{at_ms = 500, type = "grid_voltage", value_pu = 1.1, ramp_ms = 20}'],
      "at_ms = 628, gain = 1.3, ramp_ms = 2000", 0, 5)])
@@ -108,8 +108,6 @@ def test_tie_during_a_transient_does_not_exclude_the_correct_sensors(settings, e
     assert json.loads(Path("run/report.json").read_text())["metrics"]["max_twin_deviation_pct"] < max_pct
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/silent-bridge-disables-sensor-tie-break.md")
 def test_load_rejection_during_a_tie_does_not_trip_a_unit_with_an_independent_supply():
     events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.7, ramp_ms = 1000}',
               '{at_ms = 2000, type = "load_rejection", target = "u01"}']
