@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import struct
+import subprocess
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -473,3 +474,28 @@ def test_check_of_a_copied_previous_run_passes_after_retention_has_deleted_its_r
     store_expiring_records()
     shutil.copytree("plant/operator/previous", "copy", symlinks=False)
     run_peerex("check", "copy")
+
+
+@pytest.mark.parametrize("expected_outcome", [
+    ("lost", "disk_error"),
+    pytest.param(("complete", ""),
+                 marks=pytest.mark.xfail(strict=True, reason="the restored index lacks the records' checksums"))])
+def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(expected_outcome):
+    for record_count in [6, 12]:
+        with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+            plant.inject_fault("trigger_record", "u01")
+            names = [record["name"] for record in plant.wait_for_records("u01", record_count)]
+            wait_until(lambda: not list(Path("plant/nodes").glob("u01.s?/spool*.bin")), TIMEOUT_S)
+            plant.run_command("down")
+        if record_count == 6:
+            subprocess.run(["tar", "-cf", "backup.tar", "plant"], check=True)
+    subprocess.run(["tar", "-xf", "backup.tar"], check=True)
+    # Neither the remainder of an expired record nor a foreign file is listed.
+    for name in ["u01_s1_5.cfg", f"u01_s1_{10**14}.txt"]:
+        Path("plant/nodes/archive1/records", name).touch()
+    for _ in range(2):
+        with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+            plant.wait_for_time(600)
+            outcomes = {record["name"]: (record["state"], record["reason"]) for record in list_records(plant)}
+            plant.run_command("down")
+        assert outcomes == dict(zip(names, [expected_outcome] * 6 + [("complete", "")] * 6))

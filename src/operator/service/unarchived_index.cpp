@@ -1,6 +1,7 @@
 #include "operator/service/unarchived_index.h"
 
 #include <bit>
+#include <charconv>
 
 #include "core/file.h"
 #include "history/unavailable_files.h"
@@ -13,6 +14,11 @@ constexpr std::size_t kMaxUnreplicatedTriggerCount = 1024;
 
 void erase_oldest_records(auto& records) {
   while (records.size() > UnarchivedIndex::kMaxRecordCount) records.erase(records.begin());
+}
+
+void update_newest_cycle(std::map<NodeId, Cycle>& newest_cycles, NodeId sensor, Cycle cycle) {
+  Cycle& newest_cycle = newest_cycles.try_emplace(sensor, cycle).first->second;
+  newest_cycle = std::max(newest_cycle, cycle);
 }
 
 }  // namespace
@@ -32,8 +38,14 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
     unarchived_records_.emplace(get_record(entry.key), entry.reason);
   if (copy_indices && !stored_records_.empty()) copy_indices();
   std::array<std::optional<NewestCycles>, kMaxArchiveCount> newest_cycles;
+  NewestCycles indexed_cycles;
   for (int index = 0; index < layout_.archive_count; ++index)
-    newest_cycles[index] = load_archive_index(directory, index);
+    newest_cycles[index] = load_archive_index(directory, index, indexed_cycles);
+  // On several hosts, the local copy of an index can be older than its archive's.
+  for (int index = 0; index < layout_.archive_count && !is_replicated_; ++index) {
+    const NodeId archive = layout_.get_node(NodeRole::kArchive, kNoUnit, index);
+    add_unindexed_records(directory.get_node_directory(layout_, archive), indexed_cycles);
+  }
   for (auto [key, mask] : stored_records_) {
     const Record record = get_record(key);
     // Retention may have deleted the record after settled_path_ was written.
@@ -64,19 +76,43 @@ RecordKey UnarchivedIndex::get_key(const Record& record) const {
 }
 
 std::optional<UnarchivedIndex::NewestCycles> UnarchivedIndex::load_archive_index(const PlantDirectory& directory,
-                                                                                 int archive_index) {
+                                                                                 int archive_index,
+                                                                                 NewestCycles& indexed_cycles) {
   const NodeId archive = layout_.get_node(NodeRole::kArchive, kNoUnit, archive_index);
   const std::filesystem::path path = directory.get_node_directory(layout_, archive);
   NewestCycles newest_cycles;
   for (const CatalogEntry& entry : decode_entries(try_read_file(path / kIndexPath).value_or(""), widest_layout_)) {
-    if (entry.stage == RecordStage::kTriggered && is_valid(entry.key, layout_)) continue;
     const Record record = get_record(entry.key);
+    update_newest_cycle(indexed_cycles, record.second, record.first);
+    if (entry.stage == RecordStage::kTriggered && is_valid(entry.key, layout_)) continue;
     settled_records_[record] |= get_archive_mask(archive);
-    Cycle& newest_cycle = newest_cycles.try_emplace(record.second, record.first).first->second;
-    newest_cycle = std::max(newest_cycle, record.first);
+    update_newest_cycle(newest_cycles, record.second, record.first);
   }
   std::error_code error;
   return exists(get_unavailable_notice_path(path), error) ? std::nullopt : std::optional(std::move(newest_cycles));
+}
+
+void UnarchivedIndex::add_unindexed_records(const std::filesystem::path& archive_directory,
+                                            const NewestCycles& indexed_cycles) {
+  std::map<std::string, NodeId> sensors_by_prefix;
+  for (int node = 0; node < widest_layout_.get_node_count(); ++node) {
+    if (widest_layout_.get_role(node) != NodeRole::kSensor) continue;
+    const std::string path = get_record_path(widest_layout_, node, 0);
+    sensors_by_prefix.emplace(path.substr(0, path.size() - 1), node);
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(archive_directory / "records", error); file != end(file);
+       file.increment(error)) {
+    const std::string path = "records/" + file->path().filename().string();
+    const auto position = sensors_by_prefix.find(path.substr(0, path.rfind('_') + 1));
+    if (position == sensors_by_prefix.end()) continue;
+    const auto& [prefix, sensor] = *position;
+    Cycle cycle = kNoCycle;
+    std::from_chars(path.data() + prefix.size(), path.data() + path.size(), cycle);
+    if (!is_valid_counter(cycle) || (indexed_cycles.contains(sensor) && cycle <= indexed_cycles.at(sensor))) continue;
+    if (path == get_record_path(widest_layout_, sensor, cycle) + ".cfg")
+      has_changed_ |= unarchived_records_.emplace(Record(cycle, sensor), RecordLossReason::kDiskError).second;
+  }
 }
 
 const std::vector<SettledRecord>& UnarchivedIndex::list_retained_records() {

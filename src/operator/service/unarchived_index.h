@@ -47,7 +47,12 @@ class UnarchivedIndex {
   [[nodiscard]] RecordKey get_key(const Record& record) const;
   /// Reads the archive's index or the copy of it, because an archive reports nothing while it is down, and no record of
   /// a sensor that the plant no longer has. Returns nullopt if the copy is out of date.
-  std::optional<NewestCycles> load_archive_index(const PlantDirectory& directory, int archive_index);
+  /// Raises `indexed_cycles` to the trigger of each entry, pending or not.
+  std::optional<NewestCycles> load_archive_index(const PlantDirectory& directory, int archive_index,
+                                                 NewestCycles& indexed_cycles);
+  /// Adds, as lost with disk_error, the archive's record files that are newer than every index, as after an old index
+  /// was restored over them. Their checksums are gone. An older file may be left from an interrupted deletion.
+  void add_unindexed_records(const std::filesystem::path& archive_directory, const NewestCycles& indexed_cycles);
   /// Returns the records that an archive holds and that retention cannot have deleted, newest first. Requires mutex_.
   const std::vector<SettledRecord>& list_retained_records();
   /// Requires mutex_.
