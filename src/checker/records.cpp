@@ -3,6 +3,7 @@
 #include "checker/disk_losses.h"
 #include "checker/promises.h"
 #include "checker/record_backlog.h"
+#include "checker/record_capacity.h"
 #include "checker/record_content.h"
 #include "checker/record_retention.h"
 #include "checker/record_spool.h"
@@ -51,7 +52,8 @@ class RecordChecker {
         station_(evidence.station),
         faults_(station_.faults),
         log_(log),
-        retention_(station_.run) {}
+        retention_(station_.run),
+        capacity_(station_.run, evidence.unit) {}
 
   RecordOutcome check_record(const RecordEvidence& record) {
     log_.add_checks(1);
@@ -181,16 +183,22 @@ class RecordChecker {
     if (has_unavailable_copy && outcome.copy_count == 0 && !record.is_expired) ++unchecked_count_;
   }
 
-  /// Returns the number of archives that, from the start of the record until `end_ns`, were healthy and could exchange
-  /// frames with a healthy `node`.
-  [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
-                                                        TimeNs end_ns) const {
-    return count_available_archives(node, {record.capture.start_ns - evidence_.cycle_ns, end_ns});
+  [[nodiscard]] bool exceeds_capacity(const RecordEvidence& record, NodeId archive) const {
+    return capacity_.exceeds_capacity(archive, record.sensor, record.trigger_cycle);
   }
 
-  [[nodiscard]] std::ptrdiff_t count_available_archives(NodeId node, TimeInterval lifetime) const {
+  /// Returns the number of archives that, from the start of the record until `end_ns`, were healthy and could exchange
+  /// frames with a healthy `node`. An archive without capacity for the record does not count.
+  [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
+                                                        TimeNs end_ns) const {
+    return count_available_archives(record, node, TimeInterval{record.capture.start_ns - evidence_.cycle_ns, end_ns});
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
+                                                        TimeInterval lifetime) const {
     if (evidence_.get_unhealthy(node).overlaps(lifetime)) return 0;
     return std::ranges::count_if(get_role_nodes(station_.layout, NodeRole::kArchive), [&](NodeId archive) {
+      if (exceeds_capacity(record, archive)) return false;
       return archive == node ||
              !(evidence_.get_unhealthy(archive) | faults_.find_mutual_outages(node, archive)).overlaps(lifetime);
     });
@@ -232,7 +240,7 @@ class RecordChecker {
     const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
     const TimeInterval release_interval{trigger_ns - kSpoolReleaseCycleCount * evidence_.cycle_ns, report_ns};
     // A fault delays the release of records that an archive already has.
-    if (count_available_archives(record.sensor, release_interval) < station_.layout.archive_count) return true;
+    if (count_available_archives(record, record.sensor, release_interval) < station_.layout.archive_count) return true;
     const SpoolOccupancy& spool = spools_.try_emplace(record.sensor, evidence_, triggers_, record.sensor).first->second;
     return spool.may_be_full({trigger_ns, report_ns});
   }
@@ -318,6 +326,7 @@ class RecordChecker {
       fault_free = fault_free - find_transfer_faults(archive);
 
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
+      if (record.reports.empty() && exceeds_capacity(record, archive)) continue;
       IntervalSet knows_trigger;
       for (const auto& [node, interval, report] : record.knowledge) {
         knows_trigger |=
@@ -369,7 +378,7 @@ class RecordChecker {
       if (report.stage != RecordStage::kTriggered) continue;
       IntervalSet unserved = (pending & IntervalSet{interval}) - faults_.get_node(node).stopped;
       for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
-        unserved = unserved & find_archive_outages(archive, node);
+        if (!exceeds_capacity(record, archive)) unserved = unserved & find_archive_outages(archive, node);
       }
       if (const auto overrun = find_overrun(unserved, limit_ns)) {
         log_.add_breach(make_breach(kNoOutcome, record, *overrun),
@@ -384,6 +393,7 @@ class RecordChecker {
 
   void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive) {
     const ArchiveReport* const copy = find_kept_copy(record, archive);
+    if (copy == nullptr && exceeds_capacity(record, archive)) return;
     const TimeInterval uncopied{std::max(source.time_ns, station_.window.start_ns),
                                 copy != nullptr ? copy->time_ns : station_.window.end_ns};
     IntervalSet has_copy;
@@ -409,6 +419,7 @@ class RecordChecker {
   const FaultTimeline& faults_;
   PromiseLog& log_;
   RetentionEvidence retention_;
+  CapacityEvidence capacity_;
   std::map<NodeId, SpoolOccupancy> spools_;
   int unchecked_count_ = 0;
 };

@@ -173,9 +173,18 @@ class ArchiveNode final : public Node {
       // No trigger expires during its capture.
       const bool is_captured = std::abs(core_.get_participant().get_cycle() - cycle) > post_trigger_cycles_;
       if (state != TriggerState::kAccepted || !is_captured) return;
-      if (!catalog_.is_full() || catalog_.find_record(key) != nullptr) confirmed_key = key;
+      if (!catalog_.is_full() || has_pending_record(key)) confirmed_key = key;
     });
     if (confirmed_key && !disk_.is_unavailable()) send_reply(info.source, *confirmed_key, CreditKind::kTriggerAccepted);
+  }
+
+  /// Returns whether the catalog has a record of `key`'s trigger without a synced outcome.
+  [[nodiscard]] bool has_pending_record(RecordKey key) {
+    for (key.sensor_index = 0; key.sensor_index < layout_.sensors_per_unit; ++key.sensor_index) {
+      const CatalogRecord* record = catalog_.find_record(key);
+      if (record != nullptr && !record->has_synced_outcome()) return true;
+    }
+    return false;
   }
 
   std::optional<Cycle> find_covering_trigger(const RecordKey& proposal) {
