@@ -37,7 +37,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A survivor whose version leads plant time wins at a restart | open | journal/leading-survivor-replaces-later-setpoint.md; fixed if the gateway has that version on its disk or from its peer; the rest has expected-failure tests. |
 | `twin_deviation` in campaign seed 776, run 3336 | fixed | A sensor over 50 µs early read the previous cycle; `journal/allowed-clock-error-delays-samples.md`, which states what remains with many units. |
 | `slow_rejoin` in campaign seed 771, run 3259 | fixed | `journal/slow-rejoin-after-sensor-faults.md`. |
-| `slow_rejoin` in campaign seed 77102, run 1065 | not tried | Its options were not recorded; it passes with the defaults and with nine guessed options, in release 0.2.0 too. |
+| `slow_rejoin` in campaign seed 77102, run 1065 | open | Not reproduced. Its options were not recorded; it passes with the defaults and with nine guessed options, in release 0.2.0 too. |
 | A joiner does not adopt a sensor's probation | fixed | `journal/slow-rejoin-after-sensor-faults.md`. |
 | Field-current setpoints near 0 fail `twin_deviation` | fixed | `journal/noise-restarts-field-flashing.md`. |
 | Amplified noise fails `twin_deviation` | no bug | The true voltage is 0.24% from the twin's, the limit is 0.2%, and the message names the noise. |
@@ -55,7 +55,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A7 | fixed | Only a plug-in run of release 0.2.0 still gets that note; 120 new random tunings had no false pass. |
 | A9 | limit | Five of the seeds were run again: the independent check passes each, and in 710173 the audit still says `outside` where `src/checker` follows the manual. |
 | A14, B40 | limit | 0.05% is a target; the promised 0.2% holds, and docs/campaigns.md states the figures. |
-| A15 | not tried | The generator has changed, so that seed no longer gives that schedule. |
+| A15 | open | Not reproduced: the 800 runs pass today, and with a build of b1d2241, the first commit that names that campaign. The failing run's index and commit were not recorded. |
 | A16 | limit | Random search cannot show that no defect is left; over 80,000 new runs found three more older ones: `journal/early-controller-clocks-give-false-fail.md`, `journal/successive-faults-of-three-sensors.md` and `journal/joiner-with-two-sensors-never-rejoins.md`. |
 | A17, B30, B41 | no bug | By reading: the twin has the same error, so the tuning causes it and `fail` is true. |
 | A18 | limit | By reading: no promise covers the sharing in field forcing, and docs/regulators.md states it. |
@@ -204,14 +204,14 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A27 | limit | A killed run's last rows are not complete, so it has no verdict; a finished one is now synced (finished-history-not-synced.md) |
 | A29 | limit | Shards of two builds that differ only in the checker still merge. The input is now covered at every point |
 | A30 | limit | 60 random plants of 125 s with up to eight faults each were compared with their replays: the verdicts and the breached clauses were equal in all, and `recovery` in 59 (since fixed) |
-| A34 | not tried | Never observed; a failure is written to a file that repeats it alone |
+| A34 | no bug | A campaign of 300 runs in one worker had the checksum of the same runs in 300 processes. A failure is written to a file that repeats it alone. |
 | B14 | fixed | realtime-gives-verdict-below-process-limit.md |
 | B23 | limit | A replay is promised for the program that wrote it; the changelog says when digests change |
-| B24 | not tried | It needs a user's SIGCONT within the supervisor's own pair of signals |
-| B26 | not tried | One deadlock of the engine was found and fixed since (run-deadlocks-after-event-before-segment-end.md) |
+| B24 | open | Not reproduced in 1,000 pairs of SIGSTOP and SIGCONT, 0 to 20 ms apart. By reading, the kernel discards a pending SIGCONT at the supervisor's SIGSTOP; a second one resumes the node. |
+| B26 | open | Not reproduced in 296 runs from seed 5001, on a loaded machine. One deadlock of the engine was fixed since: run-deadlocks-after-event-before-segment-end.md. |
 | B38, B39 | limit | `realtime` on a general-purpose kernel misses cycles, and reports them as `fail` |
 | B52 | limit | The real disk code is exercised by the system tests, not by campaigns |
-| B56 | not tried | No arm64 machine was available |
+| B56 | not tried | No arm64 machine was available, and emulation on x86-64 keeps the host's stronger memory order. The manual says so. |
 | B58 | fixed | replay-loads-native-code-without-consent.md |
 | The stability test omits the limiters | fixed | A short run passed a unit that slips poles on its limiter; `journal/instability-on-limiter-passes.md`. |
 | A rack that is locked out by narrowed limits blocks the plant's start | fixed | `narrowed-limits-lock-out-absent-rack.md`; on one host, a trial with one such controller started and passed. |
@@ -232,17 +232,30 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | Three noisy sensors fail `twin_deviation` | limit | With eight times the reference noise, an error of twice the noise in one of three sensors biases their median, and the voltage really is 0.31% from the twin's; the other eight trials passed. |
 | `commission` fails the steady state of u01 in `example.dyr` | no bug | Its largest voltage error is 0.054%, and the limit is 0.05%. |
 | `commission --force --procedure` leaves other procedures' runs | limit | The new reports refer to none of them; the manual says so. |
-| `clear --id` after a takeover can end another request | open | By reading: ids count from the start of each run, and the command names no run. It prints what it has ended. |
-| A killed run whose first segment was deleted by hand is blamed on retention | open | Seen once; `export` names the missing time, but exits with 0. |
+| `clear --id` after a takeover can end another request | fixed | `fault-id-of-earlier-run-ends-another-fault.md`. |
+| A killed run whose first segment was deleted by hand is blamed on retention | limit | The message now names both causes. Only a finished run's manifest records which segments retention has kept. |
 | An alarm reply keeps `stale: false` across a pause | fixed | `alarm-reply-not-stale-after-pause.md` |
 | 366 alarm rows vanished after both gateways' disks were replaced | open | Not reproduced: 48 replacements of both disks in turn on running plants of 2 to 6 units on one host, each after `stale` had cleared and some with a cut, pause or crash of the other gateway, lost no event; nor did 84 replacements of the gateways' hosts' disks on four hosts, each after `stale` had cleared. |
 | `not_acknowledged` at 8,000 requests/s | open | Not reproduced in 9 `inprocess` runs of 1 to 40 units, some with a dump or crashes; journal/retry-during-eviction-gives-fail.md and journal/plant-wide-setpoint-times-out-on-100-mbit-gateway.md fix two causes of that clause under load. |
 | Alarm rows after both gateways' disks are replaced in quick succession | limit | In 150 in-process runs whose observers had restarted, changes were lost only if the second disk was emptied sooner than the copy takes, at about 3,000 changes per second (none of 64 runs with a gap of 700 ms or more); that could explain the 366 rows, whose run was not available. |
 | `is_stalled_` of a remote host may stay set | fixed | By reading, without a test: `udp-blocked-gateway-stays-stale.md`. |
-| `count_copies` keeps a 4 s timeout | fixed | By reading, without a test: `emptied-archives-lose-records-at-takeover.md`. |
+| `count_copies` keeps a 4 s timeout | fixed | By reading; a test covers its result, but not its timeout: `emptied-archives-lose-records-at-takeover.md`. |
 | A stalled link's takeover takes over 15 s | limit | It took 12 to 19 s in 15 trials, because connections time out one after another; `stalled-link-of-simulator-host-causes-no-takeover.md` is corrected. |
 | A host's full-disk error names no file | fixed | `full-disk-error-names-no-file.md`. |
 | A hung record file delays a download | open | Partly fixed; the first download can still wait: `hung-record-file-delays-downloads.md`. |
 | No takeover if the simulator's host is cut only from both gateways' hosts | limit | By reading only: it keeps a majority of three of five, and the loss of two racks is beyond the premise. |
 | `twin_deviation` fails with one isolated bridge in a 700 ms grid fault | limit | The distance is real: at 0.3 pu it is 0.84%, 0.27% and 0.11% (`pass`) with 2, 4 and 8 bridges, so it follows the bridge's share; whether the controllers could reduce it was not tried. |
 | `twin_deviation` fails with a gain of 0.99 in one sensor at noise 0.01 | limit | The distance is real, and the same without the joiner (0.25% to 0.29% with six sensors, up to 0.58% with three): an error as small as the noise biases the median. |
+| A foreign directory's cycle limit is adopted | fixed | `foreign-directory-raises-cycle-limit.md`. |
+| `down` gives no verdict while the simulator's disk fails | limit | That host stops because it cannot vote; as after any loss of it, the others print `no_verdict` for its unchecked history and exit with 3: `down-on-failed-disk-leaves-plant-running.md`. |
+| `down` after SIGTERM says that the plant has already stopped | fixed | `down-after-sigterm-calls-plant-stopped.md`. |
+| Abandoned downloads fill a gateway's connections | fixed | `abandoned-downloads-block-gateway.md`. |
+| The journal says that `peerex host` has no disk watchdog | no bug | It has one, and `hung-disk-stops-distributed-plant.md` refers to `hung-disk-stops-host-run.md`. |
+| A conditional fault that never starts under `up` | no bug | In trials `down` gave `undecided` ("an event never started"), also after history deletion and on used disks. A later event that differs from a started one only in start and duration passes, as does an unconditional one that is due after `down`. |
+| A cascade's stability is tested as if its stations acted alike | limit | No false pass was found: each of 15 tunings that passed after 1 s, without events, also passed after 40 s. |
+| `false_death` at a switch-over to a slow LAN | limit | Not reproduced with one link of 0.1 to 8 ms; the plants that `analyze` accepts passed. |
+| A stale unit's card omits "Breaker open" | fixed | stale-unit-omits-breaker-open.md |
+| The console stays on an isolated gateway | fixed | console-stays-on-isolated-gateway.md |
+| Slow sensors, bridges and controllers in `peerex status` and the console | fixed | Their values were marked stale, but their late alarms were not: slow-sensors-hide-alarms.md. |
+| Triggers every 12 ms on 8 units for 65 s give `stalled` | not tried | Seen once; that load exceeds the upload rate. |
+| With retention, expired lost rows return after both archives are wiped | not tried | Seen once; the records are gone either way. |
