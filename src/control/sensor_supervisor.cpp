@@ -117,6 +117,7 @@ void SensorSupervisor::update(std::span<const SensorSample> samples, const Selec
         references.is_overvoltage = true;
       }
     }
+    references.is_disputed = max_voltage_pu - min_voltage_pu > tolerance_pu_;
     update_plausibility(samples, valid_mask, selected.measurement, references);
     update_probation(samples.size());
   }
@@ -278,7 +279,11 @@ double SensorSupervisor::compute_error_pu(const Measurement& reading, const Refe
                                           double margin) const {
   const auto is_better_voltage = [&](double voltage_pu) {
     if (references.is_overvoltage) return observer_.is_better_voltage(voltage_pu, reading.voltage_pu);
-    return estimator_.is_better_voltage(reading, voltage_pu);
+    // Both of the estimator's checks can be wrong in a transient beside faulty bridges. The observer has no veto for
+    // unanimous sensors, because it may have started from their common error.
+    const bool is_vetoed = references.is_disputed && has_observer_converged() &&
+                           observer_.is_better_voltage(reading.voltage_pu, voltage_pu);
+    return !is_vetoed && estimator_.is_better_voltage(reading, voltage_pu);
   };
   const double gap_pu = std::abs(reading.voltage_pu - references.nearest_pu);
   if (gap_pu > margin * tolerance_pu_ && is_better_voltage(references.nearest_pu)) {

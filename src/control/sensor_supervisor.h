@@ -54,6 +54,8 @@ class SensorSupervisor {
     bool is_nearest_shared;
     /// estimate_pu is the observer's, and confirms the higher half of a tie, which is above max_setpoint_pu_.
     bool is_overvoltage = false;
+    /// Two valid sensors, excluded or not, differ by more than the tolerance.
+    bool is_disputed = false;
   };
 
   [[nodiscard]] double update_estimate(const Measurement& median, double command);

@@ -6,32 +6,29 @@ import pytest
 from program import run_peerex
 from test_voltage_verdicts import run_unit
 
+OBSERVER_RESET_FAULTS = ['type = "crash"', 'type = "isolate", from = "u01.s?"']
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/tie-break-excludes-correct-sensors.md")
+
 def test_short_circuit_beside_crashed_bridges_does_not_exclude_the_correct_sensors():
     settings = """plant.bridges_per_unit = 3
         generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}"""
     events = ['{at_ms = 100, type = "crash", target = "u01.b[23]"}',
               '{at_ms = 950, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.9, ramp_ms = 1000}',
               '{at_ms = 1100, type = "grid_fault", reactance_pu = 0.01, duration_ms = 50}']
-    run_unit(4000, settings, events, 3)
+    run_unit(4000, settings, events)
     rows = csv.DictReader(run_peerex("export", "run", "controllers", "--from-ms", 3990).stdout.splitlines())
     (sensor_mask,) = {int(row["sensor_mask"]) for row in rows}
     if sensor_mask & 0b111000 != 0b111000:
         pytest.fail(f"sensor_mask {sensor_mask:#08b} lacks some of the correct sensors s4 to s6")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/silent-witness-excludes-correct-sensors.md")
 def test_setpoint_step_beside_paused_bridges_does_not_exclude_the_correct_sensors():
     settings = """
         generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}"""
     events = ['{at_ms = 194, type = "pause", target = "u01.b[2347]"}',
               '{at_ms = 200, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.9, ramp_ms = 4000}',
               '{at_ms = 397, type = "setpoint", target = "u01", value_pu = 0.95}']
-    run_unit(8000, settings, events, 1)
+    run_unit(8000, settings, events)
     if "u01.c1,u01.s4,sensor_rejected,1" in run_peerex("export", "run", "alarms").stdout:
         pytest.fail("the correct sensor s4 is excluded")
 
@@ -70,3 +67,36 @@ def test_soft_start_does_not_exclude_the_correct_sensors():
     run_unit(6000, settings, [drift], 3)
     if "u01.c1,u01.s2,sensor_rejected,1" in run_peerex("export", "run", "alarms").stdout:
         pytest.fail("the correct sensor s2 is excluded")
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/silent-witness-excludes-correct-sensors.md")
+@pytest.mark.parametrize("settings, events, status", [
+    ("seed = 100366\nplant.bridges_per_unit = 6\n"
+     "generator = {parameter_spread = 0.5, active_power_pu = 0.3, breaker_closed = false}",
+     ['{at_ms = 273, type = "pause", target = "u01.b[1346]"}',
+      '{at_ms = 923, type = "sensor_fault", target = "u01.s[235]", mode = "gain", gain = 0.96, ramp_ms = 1000}',
+      '{at_ms = 1399, type = "setpoint", target = "u01", value_pu = 0.95}'], 0),
+    *[("seed = 100393\nsensor.noise_rms_pu = 0\n"
+       'generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}',
+       ['{at_ms = 79, type = "pause", target = "u01.b[2457]"}',
+        '{at_ms = 831, type = "sensor_fault", target = "u01.s[356]", mode = "gain", gain = 1.1, ramp_ms = 300}',
+        '{at_ms = 959, type = "grid_fault", reactance_pu = 0.01, duration_ms = 100}',
+        f'{{at_ms = 1852, {fault}, target = "u01.c[234]", duration_ms = 50}}'], 3)
+      for fault in OBSERVER_RESET_FAULTS]],
+    ids=["large_parameter_spread", "controller_restart", "missed_samples"])
+def test_correct_sensors_are_not_excluded_beside_paused_bridges_with_an_uncertain_observer(settings, events, status):
+    run_unit(5000, f'regulator.model = "ESST1A"\n{settings}', events, status)
+    if ",u01.s1,sensor_rejected,1" in run_peerex("export", "run", "alarms").stdout:
+        pytest.fail("the correct sensor s1 is excluded")
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/sensor-tie-hides-overvoltage.md")
+@pytest.mark.parametrize("fault", OBSERVER_RESET_FAULTS, ids=["controller_restart", "missed_samples"])
+def test_overvoltage_tie_does_not_trip_the_unit_after_an_observer_reset(fault):
+    events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, ramp_ms = 1000}',
+              f'{{at_ms = 300, {fault}, target = "u01.c?", duration_ms = 30}}']
+    if "tripped by the overvoltage protection" in run_unit(3000, 'regulator.model = "SEXS"', events, 1):
+        pytest.fail("the overvoltage protection tripped the unit")
