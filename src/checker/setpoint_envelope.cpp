@@ -149,6 +149,9 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
 }
 
 void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
+  // Once a soft start has reached a target, the regulator may have ended it, so the slower of the two ramps applies.
+  const bool keeps_soft_start = is_soft_start_rising() || (state_.sequence == Sequence::kSoftStart &&
+                                                           config_.soft_start_ramp_pu_s <= config_.transfer_ramp_pu_s);
   state_.change_width_pu = std::max(state_.change_width_pu, state_.voltage.high_pu - state_.voltage.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
     state_.field_current.restart(state_.tracked_field_current_pu, row.field_current_pu);
@@ -158,7 +161,7 @@ void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObserv
     // The regulator may have ended that sequence, and so be anywhere between the ramp and the setpoint.
     state_.voltage.second_ramp_pu = previous.value_pu;
   }
-  begin_sequence(std::max(state_.sequence, Sequence::kTransfer));
+  begin_sequence(keeps_soft_start ? Sequence::kSoftStart : Sequence::kTransfer);
 }
 
 void SetpointEnvelope::begin_sequence(Sequence sequence) {
@@ -167,14 +170,17 @@ void SetpointEnvelope::begin_sequence(Sequence sequence) {
   state_.sequence_end_ns = kNever;
 }
 
+bool SetpointEnvelope::is_soft_start_rising() const {
+  return state_.sequence == Sequence::kSoftStart && state_.sequence_end_ns == kNever &&
+         state_.voltage.ramp_pu < state_.lowest_target_pu;
+}
+
 double SetpointEnvelope::get_voltage_rate_pu_s(const MachineObservation& row) const {
   double rate_pu_s = config_.ramp_pu_s;
   if (rate_pu_s == 0) {
     rate_pu_s = config_.limiters.enabled && row.breaker_closed != 0 ? config_.limiters.step_ramp_pu_s : HUGE_VAL;
   }
-  const bool has_arrived = state_.sequence_end_ns != kNever;
-  if (state_.sequence == Sequence::kSoftStart && !has_arrived && state_.voltage.ramp_pu < state_.lowest_target_pu)
-    return config_.soft_start_ramp_pu_s;
+  if (is_soft_start_rising()) return config_.soft_start_ramp_pu_s;
   if (setpoint_.mode != ControlMode::kVoltage) return config_.transfer_ramp_pu_s;
   if (state_.sequence == Sequence::kSoftStart) return std::min(rate_pu_s, config_.soft_start_ramp_pu_s);
   return state_.sequence == Sequence::kTransfer ? std::min(rate_pu_s, config_.transfer_ramp_pu_s) : rate_pu_s;
@@ -213,16 +219,16 @@ EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const Mac
   const double target_pu = voltage_pu + reactance_pu_ * (setpoint_pu - row.reactive_power_pu);
   if (is_new) state_.change_width_pu = std::max(state_.change_width_pu, std::abs(target_pu - voltage_pu));
   advance_voltage(time_ns, row, target_pu, reactive_decay_factor_);
-  const bool is_beyond_range =
-      (target_pu > config_.setpoint_max_pu && voltage_pu > config_.setpoint_max_pu - kVoltageBandPu) ||
-      (target_pu < config_.setpoint_min_pu && voltage_pu < config_.setpoint_min_pu + kVoltageBandPu);
+  double bound_distance_pu = HUGE_VAL;
+  if (target_pu > config_.setpoint_max_pu) bound_distance_pu = config_.setpoint_max_pu - voltage_pu;
+  if (target_pu < config_.setpoint_min_pu) bound_distance_pu = voltage_pu - config_.setpoint_min_pu;
   return {.quantity = {"reactive power", row.reactive_power_pu, setpoint_pu, kReactivePowerBandPu},
           .excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - reactance_pu_ * kReactivePowerBandPu,
           .width_pu = state_.change_width_pu,
           .decay_factor = reactive_decay_factor_,
           .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
           .is_changing = state_.voltage.ramp_pu != target_pu,
-          .is_beyond_setpoint_range = is_beyond_range};
+          .setpoint_bound_distance_pu = bound_distance_pu - kVoltageBandPu};
 }
 
 EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& row, bool is_flashing) {

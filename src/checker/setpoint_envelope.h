@@ -39,8 +39,9 @@ struct EnvelopeSample {
   std::optional<double> voltage_error_pct;
   /// The setpoint changed in this cycle, or its ramp has not ended.
   bool is_changing = false;
-  /// The reactive-power setpoint needs a voltage outside the range of valid voltage setpoints.
-  bool is_beyond_setpoint_range = false;
+  /// If the reactive-power setpoint needs a voltage beyond setpoint_min_pu or setpoint_max_pu: how far the voltage is
+  /// inside that bound, less the band. Otherwise infinite.
+  double setpoint_bound_distance_pu = HUGE_VAL;
   bool is_field_current_mode = false;
 };
 
@@ -100,6 +101,8 @@ class SetpointEnvelope {
   void start(const MachineObservation& row, double voltage_pu);
   void change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu);
   void begin_sequence(Sequence sequence);
+  /// Returns whether a soft start's ramp has yet to reach the lowest target since it began.
+  [[nodiscard]] bool is_soft_start_rising() const;
   [[nodiscard]] double get_voltage_rate_pu_s(const MachineObservation& row) const;
   void advance_voltage(TimeNs time_ns, const MachineObservation& row, double target_pu, double decay_factor);
   EnvelopeSample follow_voltage(TimeNs time_ns, const MachineObservation& row, double voltage_pu, double target_pu);

@@ -33,6 +33,8 @@ constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
 constexpr double kFieldTrackingTimeS = 1;
+/// The same during de-excitation and field flashing. Unfiltered, one sample's noise would offset the whole next ramp.
+constexpr double kSequenceTrackingTimeS = 0.005;
 /// The field-current loop keeps its gain down to this supply. A lower limit would amplify the noise further.
 constexpr double kMinScheduledSupplyPu = 0.1;
 /// On the grid, the voltage reference tracks at most this fast, so that a transfer does not keep the voltage of a
@@ -284,7 +286,8 @@ RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter 
   command =
       sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
-  state[kFieldReferenceIndex] = measurement.field_current_pu;
+  state[kFieldReferenceIndex] +=
+      (measurement.field_current_pu - state[kFieldReferenceIndex]) * cycle_s_ / (kSequenceTrackingTimeS + cycle_s_);
   state[kRampIndex] = kWholeSoftStartRamp;
   return {command, get_mask(sequence)};
 }
@@ -335,8 +338,10 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   const double voltage_error_pu =
       limit_rate(reference_pu, ramped_target_pu, is_limited ? config_.limiters.step_limit_pu : 0) - voltage_pu;
   ControlError error = limiters_.step(measurement, voltage_error_pu, get_limiter_state(state));
-  // The outer loop must not wind up against a limiter.
-  if ((error.value_pu - voltage_error_pu) * reactive_change_pu < 0) reference_pu = previous_reference_pu;
+  // The outer loop must not wind up against a limiter. A reference outside the setpoint range can ramp away from it.
+  const double correction_pu = error.value_pu - voltage_error_pu;
+  if (correction_pu * reactive_change_pu < 0 && correction_pu * (reference_pu - previous_reference_pu) < 0)
+    reference_pu = previous_reference_pu;
   if (is_soft_start) {
     error.limiter_mask |= get_mask(Limiter::kSoftStart);
     // An integrator that supplied the ramp's forcing would overshoot at its end. A reset instead of the leak would

@@ -257,6 +257,19 @@ TEST(Voltage, NamesTheRangeOfSetpointsThatKeepsAUnitFromItsReactivePower) {
   }
 }
 
+TEST(Voltage, ExtendsTheSetpointBoundOnlyByTheGridAllowance) {
+  for (const auto& [voltage_pu, expected] : {std::pair(1.08, Verdict::kFail), std::pair(1.085, Verdict::kOutside)}) {
+    const auto run = make_synchronised_run(
+        "regulator.transfer_ramp_pu_s = 1\nevent = [{at_ms = 4900, type = 'grid_voltage', value_pu = 0.992}]", 5000);
+    apply_setpoint(*run, 0, {1, 0.6, ControlMode::kReactivePower});
+    set_voltage(*run, 0, kEndMs, 1.1);
+    set_voltage(*run, 4910, kEndMs, voltage_pu);
+    run->edit_rows<MachineObservation>("u01", 4910, kEndMs,
+                                       [](MachineObservation& row) { row.reactive_power_pu = -0.2F; });
+    EXPECT_EQ(check_voltage_verdict(*run), expected) << voltage_pu;
+  }
+}
+
 TEST(Voltage, DecaysAfterDeExcitation) {
   SyntheticRun run("generator.tdo_p = 1", {"duration_ms=1700"});
   apply_setpoint(run, 100, {1, 0, ControlMode::kOff});

@@ -1,5 +1,6 @@
 """Healthy plants in unusual operation pass, and a breach names its true cause."""
 
+import csv
 import json
 from pathlib import Path
 
@@ -393,3 +394,38 @@ def test_noisy_joiner_rejoins_although_another_sensor_pauses(pause_ms):
     run_unit(300, settings, ['{at_ms = 100, type = "isolate", target = "u01.c2", from = "u01.s[124]"}',
                              '{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 3.9}',
                              f'{{at_ms = {pause_ms}, type = "pause", target = "u01.s3", duration_ms = 3}}'])
+
+
+def test_reference_above_the_setpoint_range_ramps_away_from_the_limiter():
+    run_unit(12000, "", [make_setpoint(100, 2.2, "field_current"), make_setpoint(7000, 0.6, "reactive_power")], 1)
+    rows = list(csv.DictReader(run_peerex("export", "run", "machines", "--from-ms", 11900).stdout.splitlines()))
+    assert float(rows[-1]["voltage_pu"]) == pytest.approx(1.1, abs=0.005)
+
+
+def test_reference_below_the_setpoint_range_ramps_away_from_the_limiter():
+    events = [make_setpoint(6444, 0.67, "field_current"), make_setpoint(16929, -0.406, "reactive_power"),
+              '{at_ms = 13550, type = "line_trip", line = 1, duration_ms = 500}']
+    settings = 'seed = 600474\nregulator = {model = "SEXS", droop_pu = 0.05}'
+    assert "Verdict: outside" in run_unit(19002, settings, events, 1)
+
+
+@pytest.mark.parametrize("first, second", [
+    ((0, "reactive_power"), (1.05, "voltage")), ((0.95, "voltage"), (0, "reactive_power"))])
+def test_mode_change_just_after_a_soft_start_has_the_transfer_ramp(first, second):
+    run_unit(16000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(600, *first), make_setpoint(5000, *second)])
+
+
+def test_setpoint_range_limits_the_power_factor_during_a_rotor_swing():
+    events = ['{at_ms = 5316, type = "setpoint", target = "u*", value_pu = -0.797, mode = "power_factor"}',
+              '{at_ms = 23600, type = "line_trip", line = 1}']
+    scenario = write_scenario(f"duration_ms = 26000\nplant.unit_count = 2\nevent = [{', '.join(events)}]\n")
+    summary = run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", "--jobs", 1,
+                         expected_status=1).stdout
+    assert "Verdict: outside" in summary
+
+
+def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample():
+    events = ['{at_ms = 17674, type = "grid_voltage", value_pu = 0.85, ramp_ms = 3000}',
+              '{at_ms = 4647, type = "load_rejection", target = "u01"}',
+              make_setpoint(22669, 0.778, "field_current"), make_setpoint(20533, 0, "off")]
+    run_unit(40000, "seed = 600169", events)
