@@ -185,19 +185,21 @@ class HistoryWriter::Implementation {
 
   void store_rows(StreamId stream, ByteView rows) {
     if (memory_ != nullptr) return memory_->add_rows(stream, rows);
-    write_blocks(segments_, stream, rows);
+    if (!rows.empty()) buffers_.set_last_block(write_blocks(segments_, stream, rows));
   }
 
-  void write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
+  /// Returns the checksum of the last block.
+  static std::uint64_t write_blocks(auto& segments, StreamId stream, ByteView remaining_rows) {
+    BlockEntry entry;
     const std::size_t row_size = get_row_size(stream);
     while (!remaining_rows.empty()) {
       const ByteView rows = remaining_rows.first(std::min(remaining_rows.size(), kMaxBlockRowCount * row_size));
       remaining_rows = remaining_rows.subspan(rows.size());
       const ByteView block = encode_block(rows, row_size);
-      const BlockEntry entry = describe_block(stream, rows, block);
+      entry = describe_block(stream, rows, block);
       segments.write_block(entry, block);
-      if (stream != kEventStream) buffers_.set_last_block(entry.checksum);
     }
+    return entry.checksum;
   }
 
   std::filesystem::path run_directory_;

@@ -256,6 +256,7 @@ TEST(Recovery, ReportsADeletedNewestSegmentWithoutMachineRows) {
     add_replay_checksum(directory);
     writer.append(0, 0, MachineObservation{});
     for (std::int64_t index = 0; index < kRowCount; ++index) writer.append(0, index, make_row(0, index));
+    std::ignore = writer.take_snapshot(0);
   }
   const std::filesystem::path segment_path = get_history_directory(directory.get_path()) / "main-000000.segment";
   EXPECT_TRUE(StoredRun(directory.get_path(), UnfinishedRun::kRecover).get_damage().empty());

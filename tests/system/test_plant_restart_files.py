@@ -287,16 +287,21 @@ def test_backup_that_is_unpacked_over_the_directory_repeats_no_cycle():
     assert tomllib.loads(Path("plant/replay.toml").read_text())["timing"]["first_cycle"] > later_cycle
 
 
-@pytest.mark.parametrize("later_files", ["archive?/records/*", "archive?/index.bin", "u01.s?/spool*.bin"])
+@pytest.mark.parametrize("later_files", ["archive?/records/*", "archive?/index.bin", "u01.s?/spool*.bin",
+                                         "../operator/unarchived.bin"])
 def test_backup_that_is_unpacked_over_runs_of_release_0_2_0_repeats_no_trigger_cycle(later_files):
     run_plant_once()
     Path("plant").rename("backup")
     later_cycle = 10**13
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", f"timing.first_cycle={later_cycle}") as plant:
         # The sensors keep their spools for this archive.
-        plant.inject_fault("pause", "archive2")
+        is_unarchived = "unarchived" in later_files
+        plant.inject_fault("pause", "archive?" if is_unarchived else "archive2")
         plant.inject_fault("trigger_record", "u01")
-        plant.wait_for_records("u01", 6)
+        if is_unarchived:
+            wait_until(lambda: "not_archived" in plant.run_command("records").stdout, timeout_s=120)
+        else:
+            plant.wait_for_records("u01", 6)
         plant.run_command("down")
     for path in Path("plant/nodes").glob(later_files):
         os.renames(path, "backup" / path.relative_to("plant"))

@@ -36,9 +36,16 @@ std::map<Cycle, std::filesystem::path> list_markers(const PlantDirectory& direct
   });
 }
 
+Cycle find_last_indexed_cycle(const std::filesystem::path& index_path, const Layout& layout) {
+  Cycle cycle = 0;
+  for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout))
+    cycle = std::max(cycle, entry.key.trigger_cycle);
+  return cycle;
+}
+
 /// Returns the highest trigger cycle in a node's record files, index and spools, or 0.
 Cycle find_last_trigger_cycle(const std::filesystem::path& node_directory, const Layout& layout) {
-  Cycle cycle = 0;
+  Cycle cycle = find_last_indexed_cycle(node_directory / kIndexPath, layout);
   for (const char* name : {"records", "partial"}) {
     const auto files = list_files_by_cycle(node_directory / name, [](const std::filesystem::path& path) {
       const std::string stem = path.stem();
@@ -48,8 +55,6 @@ Cycle find_last_trigger_cycle(const std::filesystem::path& node_directory, const
     });
     if (!files.empty()) cycle = std::max(cycle, files.rbegin()->first);
   }
-  for (const CatalogEntry& entry : decode_entries(try_read_file(node_directory / kIndexPath).value_or(""), layout))
-    cycle = std::max(cycle, entry.key.trigger_cycle);
   for (std::size_t slot_index = 0; slot_index < kCaptureSlotCount; ++slot_index) {
     const std::string content = try_read_file(node_directory / get_spool_name(slot_index)).value_or("");
     if (const auto spool = decode_spool(std::as_bytes(std::span(content))))
@@ -63,7 +68,7 @@ Cycle find_last_trigger_cycle(const std::filesystem::path& node_directory, const
 Cycle read_marked_cycle_limit(const PlantDirectory& directory, const PlantConfig& plant) {
   if (const auto markers = list_markers(directory); !markers.empty()) return markers.rbegin()->first;
   const Layout widest_layout = get_widest_layout(plant.layout);
-  Cycle cycle = 0;
+  Cycle cycle = find_last_indexed_cycle(directory.get_unarchived_index_path(), widest_layout);
   for (int node = 0; node < plant.layout.get_node_count(); ++node)
     cycle = std::max(cycle, find_last_trigger_cycle(directory.get_node_directory(plant.layout, node), widest_layout));
   return cycle == 0 ? 0 : cycle + get_trigger_holdoff_cycles(plant);
