@@ -7,6 +7,6 @@
   If such a write fails in the end, it starts a `disk_fault` like any other error of the host's disk, but a replay does not fail the request.
 - **Rejected on paper.** Reporting the timeout as a failure, which raises `disk_error` on a merely busy host. Storing only a gateway's own or leading versions, which brings back lower
   versions after a clock error; see `leading-survivor-replaces-later-setpoint.md`.
-- **Cost.** If the host loses power during the stall, or the overdue write fails, that gateway's file lacks the versions since. After such a failure, a replay's file has them.
+- **Cost.** If the host loses power during the stall, that gateway's file lacks the versions since.
   An alarm still waits for the disk, as in release 0.2.0, and so do a `crash` of that gateway and `down`.
 - **Test.** `tests/system/test_stalled_gateway_disk.py`, and `StalledDisk` in `tests/storage/disk_test.cpp`.

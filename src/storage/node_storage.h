@@ -42,6 +42,9 @@ class NodeStorage final : public StorageQueue {
   /// Returns false in a node's constructor, which has no plant time.
   [[nodiscard]] bool submit(const StorageRequest& request) override;
   [[nodiscard]] void* allocate_buffer(std::size_t size) override;
+  [[nodiscard]] bool has_host_error() const override {
+    return step_ != nullptr && step_->disk_condition.has_host_error;
+  }
 
  private:
   [[nodiscard]] std::span<const StorageCompletion> collect_completions();

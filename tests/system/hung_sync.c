@@ -1,6 +1,7 @@
 /* Preloaded, it makes fsync and fdatasync block while the file that HUNG_SYNC_MARKER names exists. With
    HUNG_SYNC_PATH, only those of that file block. A marker that is a hard link takes effect once the file's other name
-   has been replaced. */
+   has been replaced. With HUNG_SYNC_FAILS, a call that has blocked fails with EIO. */
+#include <errno.h>
 #include <stdlib.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -18,7 +19,12 @@ static int has_marker(void) {
 }
 
 static int call_when_unblocked(long number, int descriptor) {
-  while (is_selected_file(descriptor) && has_marker()) usleep(100000);
+  int has_blocked = 0;
+  for (; is_selected_file(descriptor) && has_marker(); has_blocked = 1) usleep(100000);
+  if (has_blocked && getenv("HUNG_SYNC_FAILS")) {
+    errno = EIO;
+    return -1;
+  }
   return (int)syscall(number, descriptor);
 }
 

@@ -410,6 +410,26 @@ def test_second_download_does_not_wait_for_a_hung_file_if_the_other_archive_is_l
         assert OPENER.open(urljoin(url, path.name), timeout=TIMEOUT_S).read() == content
 
 
+def test_erased_records_keep_their_reason_after_a_takeover(hosts):
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts)
+    archive_record()
+    wait_until(lambda: not list(Path().glob("?/operator/spools/*/*.bin")), TIMEOUT_S)
+    advance_plant(load, 600)
+    stop_plant(hosts)
+    for path in ("d/nodes/archive1", "c/nodes/archive2"):
+        shutil.rmtree(path)
+    hosts.start_hosts(*SHARES)
+    load = wait_for_run(hosts, 2)
+    archive_record()
+    advance_plant(load, 600)
+    wait_for_settled_records("b")
+    # No listing precedes this, because it would leave a copy of unarchived.bin on host b.
+    hosts.kill_host("a")
+    records = wait_for_run(hosts, 3, 600).wait_for_document("records")["records"]
+    assert [record["reason"] for record in records[6:]] == ["disk_error"] * 6
+
+
 def test_records_stay_listed_if_their_only_archive_is_lost_with_the_simulator():
     with prepare_hosts(SHARES_WITH_ARCHIVE_ON_SIMULATOR, uses_proxy=False) as hosts:
         hosts.start_hosts(*SHARES)

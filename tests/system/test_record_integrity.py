@@ -7,9 +7,10 @@ import struct
 import subprocess
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
+from urllib.error import HTTPError
 
 import pytest
 from program import run_peerex, wait_until, write_scenario
@@ -124,6 +125,30 @@ def test_abandoned_downloads_do_not_lock_out_other_clients():
             assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[0] == 200
             index_path.unlink()
         assert [connection.getresponse().status for connection in waiting_connections] == [404] * 3
+
+
+def test_hung_record_file_is_skipped_until_its_read_ends():
+    _, files = store_records()
+    name = next(name for name in files if name.endswith(".dat"))
+    hung_path, other_path = [Path("plant/nodes", archive, "records", name) for archive in ("archive1", "archive2")]
+    with start_plant("--jobs", 1) as plant:
+        plant.wait_for_time(200)
+        plant.inject_fault("pause", "archive*")
+        advance_time(plant, 100)
+        hung_path.unlink()
+        os.mkfifo(hung_path)
+        other_path.unlink()
+        assert plant.send_request(f"records/{name}")[0] == 503
+        other_path.write_bytes(files[name])
+        assert download_files(plant, files) == files
+        with hung_path.open("wb"):
+            other_path.replace(hung_path)
+
+        def try_download_files():
+            with suppress(HTTPError):
+                return download_files(plant, files)
+
+        assert wait_until(try_download_files, TIMEOUT_S) == files
 
 
 def test_damaged_files_are_never_served_and_are_repaired():

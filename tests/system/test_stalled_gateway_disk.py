@@ -3,15 +3,26 @@
 import struct
 from pathlib import Path
 
+import pytest
 from program import build_library, run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 
-def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(monkeypatch):
+@pytest.fixture
+def store_path(monkeypatch):
     store_path = Path("plant/nodes/gateway1/versions.store").resolve()
     monkeypatch.setenv("LD_PRELOAD", build_library("hung_sync.c"))
     monkeypatch.setenv("HUNG_SYNC_MARKER", str(Path("hung").resolve()))
     monkeypatch.setenv("HUNG_SYNC_PATH", str(store_path))
+    return store_path
+
+
+def check_replay():
+    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
+    run_peerex("compare", "plant", "replay", "--exit-code")
+
+
+def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(store_path):
     with start_plant(*SMALL_PLANT) as plant:
         wait_until(lambda: not plant.fetch_json("status", 1)["units"][1]["stale"], TIMEOUT_S)
         Path("hung").touch()
@@ -24,5 +35,22 @@ def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(monkeypatch):
             Path("hung").unlink()
         wait_until(lambda: store_path.read_bytes().startswith(struct.pack("<Q", reply["version"])), TIMEOUT_S)
         plant.run_command("down")
-    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
-    run_peerex("compare", "plant", "replay", "--exit-code")
+    check_replay()
+
+
+def test_write_that_fails_after_its_completion_raises_an_alarm_and_is_repeated(store_path, monkeypatch):
+    monkeypatch.setenv("HUNG_SYNC_FAILS", "1")
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(500)
+        assert plant.send_request("units/u01/setpoint", {"value_pu": 1.001})[0] == 200
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
+        Path("hung").touch()
+        try:
+            version = plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[1]["version"]
+            plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
+        finally:
+            Path("hung").unlink()
+        wait_until(lambda: "disk_error" in str(plant.fetch_json("alarms")), TIMEOUT_S)
+        wait_until(lambda: store_path.read_bytes().startswith(struct.pack("<Q", version)), TIMEOUT_S)
+        plant.run_command("down")
+    check_replay()

@@ -52,6 +52,8 @@ struct DiskCondition {
   TimeNs extra_delay_ns = 0;
   bool is_full = false;
   bool has_sync_error = false;
+  /// A failure of the host's real disk has started one of these faults.
+  bool has_host_error = false;
 };
 
 struct StepRequest {

@@ -48,10 +48,13 @@ void VersionStore::write_changes(std::span<const StorageCompletion> completions,
     next_write_time_ = has_disk_error_ ? now + kRetryDelayCycles : now;
   }
   has_disk_error_ |= next_write_time_ == kNever && now - last_write_time_ > write_timeout_cycles_;
+  // The failed request may be a write that has completed before its sync.
+  is_changed_ |= has_submitted_write_ && storage_.has_host_error();
   if (is_changed_ && now >= next_write_time_ &&
       storage_.submit(
           {.tag = kWriteTag, .path = kPath, .data = std::as_bytes(std::span(slots_)), .is_best_effort = true})) {
     is_changed_ = false;
+    has_submitted_write_ = true;
     next_write_time_ = kNever;
     last_write_time_ = now;
   }

@@ -44,6 +44,7 @@ class VersionStore {
   /// Indexed by UnitId.
   std::vector<Slot> slots_;
   bool is_changed_ = false;
+  bool has_submitted_write_ = false;
   bool has_disk_error_ = false;
   /// The first value of `now` at which a write may be submitted; kNever while one is pending.
   std::int64_t next_write_time_ = 0;

@@ -60,6 +60,8 @@ class StorageQueue {
   /// nullptr if the queue has too little left. The data of a write that lies in buffer memory is not copied, and must
   /// not change until the request completes.
   [[nodiscard]] virtual void* allocate_buffer(std::size_t /*size*/) { return nullptr; }
+  /// Returns whether the real disk has just failed, so that a best-effort write may be lost despite its completion.
+  [[nodiscard]] virtual bool has_host_error() const { return false; }
 };
 
 struct StoredFile {

@@ -136,7 +136,10 @@ Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string record_name = std::filesystem::path(file_name).stem();
   json failures = co_await fetch_records(call, record_name, /*may_skip_copy=*/true);
   std::optional<std::string> content;
-  const auto read_content = [&](const RecordIndex& index) { content = index.read_record_file(file_name); };
+  bool has_timed_out = false;
+  const auto read_content = [&](const RecordIndex& index) {
+    content = index.read_record_file(file_name, &has_timed_out);
+  };
   co_await visit_record_index(call, read_content);
   if (!content && failures.contains("has_skipped_copy")) {
     failures = co_await fetch_records(call, record_name);
@@ -148,6 +151,11 @@ Awaitable<HttpResponse> download_record(const HttpCall& call) {
         HttpStatus::service_unavailable,
         fmt::format("this gateway's host cannot copy from {}, and no other archive has \"{}\"",
                     fmt::join(failures["unavailable_sources"].get<std::vector<std::string>>(), ", "), file_name));
+  }
+  if (!content && has_timed_out) {
+    throw HttpError(
+        HttpStatus::service_unavailable,
+        fmt::format("the read of \"{}\" has timed out, and no other archive has an intact copy", file_name));
   }
   if (!content)
     throw HttpError(HttpStatus::not_found, fmt::format("no archive has a complete, intact copy of \"{}\"", file_name));

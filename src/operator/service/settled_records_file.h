@@ -7,6 +7,10 @@
 
 namespace peerex {
 
+/// The `archive_mask` of a record that is lost with the archives' disks.
+inline constexpr unsigned kErasedRecordMask = 0x80;
+static_assert(kErasedRecordMask >> kMaxArchiveCount != 0);
+
 /// A record that has an outcome. Bit n of `archive_mask` is set if archive n holds it.
 struct SettledRecord {
   RecordKey key;

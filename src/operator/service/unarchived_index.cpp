@@ -48,6 +48,7 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
   }
   for (auto [key, mask] : stored_records_) {
     const Record record = get_record(key);
+    mask &= ~kErasedRecordMask;
     // Retention may have deleted the record after settled_path_ was written.
     bool may_have_expired = false;
     for (std::size_t index = 0; index < kMaxArchiveCount; ++index) {
@@ -59,7 +60,8 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
     if (mask != 0 && !settled_records_.contains(record)) unlisted_records_.insert(record);
     if (mask != 0) settled_records_[record] |= mask;
     if (!may_have_expired && !settled_records_.contains(record))
-      has_changed_ |= unarchived_records_.emplace(record, RecordLossReason::kDiskError).second;
+      has_changed_ |=
+          std::exchange(unarchived_records_[record], RecordLossReason::kDiskError) != RecordLossReason::kDiskError;
   }
   erase_oldest_records(settled_records_);
   erase_oldest_records(unarchived_records_);
@@ -144,11 +146,14 @@ bool UnarchivedIndex::add_observation(NodeId reporter, const RecordObservation& 
   bool is_added = false;
   const std::scoped_lock lock(mutex_);
   if (observation.reason != RecordLossReason::kNotArchived) {
-    unsigned& mask = settled_records_[record];
-    if (mask == 0) require_next_revision(record);
-    mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
-                                                               : mask | get_archive_mask(reporter);
-    retained_records_.reset();
+    // A booting archive repeats all its outcomes, including those that erase_oldest_records() would drop at once.
+    if (settled_records_.size() < kMaxRecordCount || record >= settled_records_.begin()->first) {
+      unsigned& mask = settled_records_[record];
+      if (mask == 0) require_next_revision(record);
+      mask = observation.reason == RecordLossReason::kSuperseded ? mask & ~get_archive_mask(reporter)
+                                                                 : mask | get_archive_mask(reporter);
+      retained_records_.reset();
+    }
     unlisted_records_.erase(record);
     has_changed_ |= unarchived_records_.erase(record) != 0;
   } else if (!settled_records_.contains(record) || unlisted_records_.contains(record)) {
@@ -225,9 +230,16 @@ void UnarchivedIndex::write_changes() {
     has_changed_ = false;
   }
   // An erased record leaves this file only after it has entered the other.
-  if (const std::vector<SettledRecord>& records = list_retained_records(); records != stored_records_) {
+  std::vector<SettledRecord> records = list_retained_records();
+  // The other hosts copy only this file, and the agreed state has the triggers without the reason.
+  if (is_replicated_) {
+    for (const auto& [record, reason] : unarchived_records_) {
+      if (reason == RecordLossReason::kDiskError) records.push_back({get_key(record), kErasedRecordMask});
+    }
+  }
+  if (records != stored_records_) {
     write_settled_records(settled_path_, ++settled_revision_, records);
-    stored_records_ = records;
+    stored_records_ = std::move(records);
     stored_revision_ = settled_revision_;
   }
   for (auto& [trigger, revision] : required_revisions_) revision = std::min(revision, stored_revision_);

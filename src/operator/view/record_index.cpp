@@ -1,5 +1,10 @@
 #include "operator/view/record_index.h"
 
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+
 #include "config/schedule.h"
 #include "nodes/archive/retention.h"
 
@@ -26,6 +31,40 @@ std::optional<std::string> read_config(const CatalogEntry& entry, const std::str
   if (entry.settings.is_set()) return format_entry_config(entry);
   std::optional<std::string> text = try_read_file(path);
   return text && parse_comtrade_config(*text, entry.key, entry.extent, cycle_ns) ? text : std::nullopt;
+}
+
+using ReadResult = std::optional<std::string>;
+
+/// Runs `read` in a thread, and returns nullopt if it takes over 10 s. Until that read ends, later calls for `path`
+/// return nullopt at once, so a hung file costs one timeout and one thread.
+std::optional<ReadResult> read_with_timeout(const std::string& path, std::packaged_task<ReadResult()> read) {
+  // A pause of the process, however long, uses up only one interval.
+  constexpr std::chrono::milliseconds kWaitInterval{500};
+  constexpr int kWaitIntervalCount = 20;
+  static std::mutex mutex;
+  static std::map<std::string, std::future<ReadResult>> overdue_reads;
+  std::unique_lock lock(mutex);
+  std::erase_if(overdue_reads, [](const auto& entry) {
+    return entry.second.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  });
+  if (overdue_reads.contains(path)) return std::nullopt;
+  lock.unlock();
+  std::future<ReadResult> result = read.get_future();
+  std::thread(std::move(read)).detach();
+  for (int index = 0; index < kWaitIntervalCount; ++index) {
+    if (result.wait_for(kWaitInterval) == std::future_status::ready) return std::make_optional(result.get());
+  }
+  lock.lock();
+  overdue_reads.emplace(path, std::move(result));
+  return std::nullopt;
+}
+
+ReadResult read_verified_file(const CatalogEntry& entry, const std::string& path, TimeNs cycle_ns, bool is_config) {
+  ReadResult configuration = read_config(entry, path + ".cfg", cycle_ns);
+  ReadResult data = try_read_file(path + ".dat");
+  if (!configuration || !data || compute_crc32c(std::as_bytes(std::span(*data))) != entry.rows.crc32c)
+    return std::nullopt;
+  return std::move(is_config ? configuration : data);
 }
 
 }  // namespace
@@ -107,17 +146,19 @@ nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t
   return {{"records", std::move(records)}, {"total_count", count}};
 }
 
-std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::path& file_name) const {
+std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::path& file_name,
+                                                         bool* has_timed_out) const {
   if (file_name.extension() != ".cfg" && file_name.extension() != ".dat") return std::nullopt;
   const std::filesystem::path record_name = file_name.stem();
   for (const auto& [entry, archive_index] : copies_) {
     const std::filesystem::path relative_path = get_relative_path(entry.key);
     if (entry.stage != RecordStage::kComplete || archive_index < 0 || relative_path.filename() != record_name) continue;
     const std::string path = archive_directories_[archive_index] / relative_path;
-    std::optional<std::string> configuration = read_config(entry, path + ".cfg", from_us(plant_.timing.cycle_us));
-    std::optional<std::string> data = try_read_file(path + ".dat");
-    if (configuration && data && compute_crc32c(std::as_bytes(std::span(*data))) == entry.rows.crc32c)
-      return std::move(file_name.extension() == ".cfg" ? configuration : data);
+    std::packaged_task<ReadResult()> read(std::bind_front(
+        read_verified_file, entry, path, from_us(plant_.timing.cycle_us), file_name.extension() == ".cfg"));
+    std::optional<ReadResult> result = read_with_timeout(path, std::move(read));
+    if (result && *result) return std::move(*result);
+    if (!result && has_timed_out != nullptr) *has_timed_out = true;
   }
   return std::nullopt;
 }

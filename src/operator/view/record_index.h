@@ -19,8 +19,9 @@ class RecordIndex {
   [[nodiscard]] nlohmann::json list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const;
 
   /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum. The
-  /// .cfg is generated from the index entry.
-  [[nodiscard]] std::optional<std::string> read_record_file(const std::filesystem::path& file_name) const;
+  /// .cfg is generated from the index entry. Skips a copy whose read hangs, and then sets `*has_timed_out`.
+  [[nodiscard]] std::optional<std::string> read_record_file(const std::filesystem::path& file_name,
+                                                            bool* has_timed_out = nullptr) const;
 
  private:
   struct Copy {

@@ -40,6 +40,7 @@ NodeCondition get_node_condition(NodeId node, std::span<const Event* const> acti
       case EventType::kDiskFault:
         condition.disk.is_full |= event->disk_fault_mode == DiskFaultMode::kFull;
         condition.disk.has_sync_error |= event->disk_fault_mode == DiskFaultMode::kSyncError;
+        condition.disk.has_host_error |= !event->failed_requests.empty();
         if (event->disk_fault_mode == DiskFaultMode::kSlow)
           condition.disk.extra_delay_ns = std::max(condition.disk.extra_delay_ns, from_us(event->delay_us));
         break;
