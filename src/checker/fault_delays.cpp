@@ -25,8 +25,17 @@ FaultDelayCursor::FaultDelayCursor(const StationEvidence& station, NodeId sender
                          [](const EventSpan& span) { return stops_node(*span.event); });
   }
   std::ranges::stable_sort(future_spans_, std::greater(), [](const EventSpan& span) { return span.interval.start_ns; });
-  for (std::size_t lan = 0; lan < kLanCount; ++lan)
-    links_[lan] = list_path_links(station.plant.topology[lan], sender, receiver);
+  const PlantConfig& plant = station.plant;
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    links_[lan] = list_path_links(plant.topology[lan], sender, receiver);
+    double latency_us =
+        2 * plant.timing.stack_delay_us + static_cast<double>(links_[lan].size() - 1) * plant.network.switch_delay_us;
+    for (const DeviceId link : links_[lan]) {
+      const Device& device = plant.topology[lan].devices[link];
+      latency_us += to_us(device.delay_ns) + kMinFrameBits / device.rate_mbit_s;
+    }
+    min_latency_us_ = std::min(min_latency_us_, latency_us);
+  }
 }
 
 FaultDelay FaultDelayCursor::find_delay(TimeNs publish_ns) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "checker/station_evidence.h"
@@ -24,6 +25,8 @@ class FaultDelayCursor {
 
   /// Requires that `publish_ns` does not decrease between calls.
   [[nodiscard]] FaultDelay find_delay(TimeNs publish_ns);
+  /// Of the smallest frame on the faster LAN, with empty queues and no fault.
+  [[nodiscard]] double get_min_latency_us() const { return min_latency_us_; }
 
  private:
   [[nodiscard]] double compute_babble_delay_us(const Event& babble, double elapsed_us) const;
@@ -31,6 +34,7 @@ class FaultDelayCursor {
   const StationEvidence* station_;
   /// The links of the path on each LAN.
   std::array<std::vector<DeviceId>, kLanCount> links_;
+  double min_latency_us_ = std::numeric_limits<double>::infinity();
   /// In descending order of their start.
   std::vector<EventSpan> future_spans_;
   std::vector<EventSpan> recent_spans_;
