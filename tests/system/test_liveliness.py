@@ -224,3 +224,15 @@ def test_link_stays_named_through_a_repair_on_the_other_lan():
     alarms = run_peerex("export", "run", "alarms").stdout
     assert "b.u01/up,link_down,1" in alarms.partition("u01.c2/a,link_down,0")[0]
     assert "b.u01/up,link_down,0" not in alarms
+
+
+@pytest.mark.parametrize("interval_ms", [
+    12,
+    pytest.param(17, marks=[pytest.mark.known_bug, pytest.mark.xfail(
+        strict=True, reason="journal/flapping-link-names-healthy-bridge-links.md")])])
+def test_repeated_outages_of_a_trunk_name_no_healthy_link(interval_ms):
+    """With an `interval_ms` of 12, the outages are contiguous."""
+    times_ms = measure_link_alarm_times(f"""
+        {{ at_ms = 307, type = "link_down", target = "a.hall/up", duration_ms = 12, \
+           repeat_count = 5, repeat_interval_ms = {interval_ms} }}""")
+    assert {link for link, _ in times_ms} <= {"a.hall/up"}

@@ -22,7 +22,8 @@ class EpochRateLimiter {
   }
 
  private:
-  static constexpr Cycle kMaxPollGapCycles = 3;
+  /// Includes 2 cycles for jitter.
+  static constexpr Cycle kMaxPollGapCycles = kMaxPollPeriodCycles + 2;
 
   int min_interval_cycles_;
   std::optional<Cycle> proposal_cycle_;

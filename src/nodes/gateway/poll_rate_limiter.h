@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "nodes/messages/setpoint_messages.h"
+
 namespace peerex {
 
 /// Congestion control for a gateway's polls of one unit: their period grows with the time that the replies spend in
@@ -18,7 +20,7 @@ class PollRateLimiter {
     // Only the first reply to a poll counts, so that one slow controller delays nothing.
     if (poll_number <= answered_poll_number_) return;
     answered_poll_number_ = poll_number;
-    period_cycles_ = std::clamp<std::int64_t>(now - poll_number - max_idle_delay_cycles_ + 1, 1, kMaxPeriodCycles);
+    period_cycles_ = std::clamp<std::int64_t>(now - poll_number - max_idle_delay_cycles_ + 1, 1, kMaxPollPeriodCycles);
   }
 
   /// Returns how long the latest reply has waited in queues or a poll can wait for admission, up to a limit.
@@ -27,17 +29,15 @@ class PollRateLimiter {
   /// Returns whether a poll may be sent, and if so, counts it as sent. `min_period_cycles` applies before any reply has
   /// shown a delay.
   [[nodiscard]] bool admit_poll(std::int64_t now, std::int64_t min_period_cycles) {
-    min_period_cycles_ = std::min(min_period_cycles, kMaxPeriodCycles);
+    min_period_cycles_ = std::min(min_period_cycles, kMaxPollPeriodCycles);
     if (now - last_poll_number_ <= get_queueing_cycles()) return false;
-    if (now - last_poll_number_ > kMaxPeriodCycles) period_cycles_ = 1;
+    // After a longer gap, the measured delay is out of date.
+    if (now - last_poll_number_ > kMaxPollPeriodCycles) period_cycles_ = 1;
     last_poll_number_ = now;
     return true;
   }
 
  private:
-  /// Leaves a write several polls within its lifespan. After a longer gap, the measured delay is out of date.
-  static constexpr std::int64_t kMaxPeriodCycles = 12;
-
   std::int64_t max_idle_delay_cycles_;
   std::int64_t period_cycles_ = 1;
   std::int64_t min_period_cycles_ = 1;

@@ -16,6 +16,8 @@ namespace peerex {
 /// The request ids of one unit that one gateway binds at a time.
 inline constexpr std::size_t kMaxProposalsPerPoll = 8;
 inline constexpr std::size_t kMaxBindingsPerPage = 10;
+/// The longest period of a gateway's polls for a request. It leaves a write several polls within its lifespan.
+inline constexpr std::int64_t kMaxPollPeriodCycles = 12;
 
 /// Returns the cycles from a step that sends a setpoint frame to the step that receives the answer, on idle links,
 /// if both nodes step in the same phase. Otherwise it can be one cycle more.
