@@ -14,8 +14,6 @@ namespace peerex {
 
 /// Judges, under `freshness`, that a unit starts when it can.
 void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseLog& log);
-/// Finds a unit whose bridges are all unhealthy and apply no command in `final_cycles`, which end with the run.
-void check_final_control(const UnitEvidence& evidence, TimeInterval final_cycles, PromiseLog& log);
 
 /// Judges `freshness` for one bridge.
 class FreshnessChecker {

@@ -2,6 +2,7 @@
 
 #include "checker/accumulation.h"
 #include "checker/bridge_checkers.h"
+#include "checker/control_loss.h"
 #include "checker/metric_table.h"
 #include "checker/stability.h"
 #include "core/parallel_tasks.h"
@@ -38,9 +39,7 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
-  const TimeInterval final_cycles = get_final_cycles(evidence);
-  if (!station.run.has_later_rows() && assessment.in_service_ns <= final_cycles.start_ns)
-    check_final_control(evidence, final_cycles, freshness_log);
+  check_control_gaps(evidence, assessment.in_service_ns, get_final_cycles(evidence), freshness_log);
   PublishedCommands commands(evidence);
   SetpointCollector setpoints;
   struct BridgeCheckers {
@@ -129,6 +128,7 @@ UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances&
   check_setpoint(evidence, assessment);
   check_liveness(evidence, assessment);
   const VoltageFindings voltage = check_voltage(evidence, disturbances, assessment);
+  check_final_feedback(evidence, get_final_cycles(evidence), assessment.get_promise(Promise::kVoltage));
   carried.voltage_states.push_back(voltage.final_state);
   UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment), check_records(evidence, assessment)};
   assessment.metrics.discovery_delivery_count =

@@ -66,6 +66,8 @@ class FaultTimeline {
   /// Returns the publish times at which no path from `sender` to `receiver` works for the whole deadline.
   /// Thread-safe; each pair's result is computed once.
   [[nodiscard]] const IntervalSet& find_outages(NodeId sender, NodeId receiver) const;
+  /// Returns the publish times at which an `isolate` event of `node` drops its traffic with `other` in `direction`.
+  [[nodiscard]] IntervalSet find_isolations(NodeId node, Direction direction, NodeId other) const;
   /// Returns the outages in either direction.
   [[nodiscard]] IntervalSet find_mutual_outages(NodeId first, NodeId second) const;
   /// Returns the publish times at which a link or switch of the path on `lan` has a fault that loses more than
@@ -91,7 +93,6 @@ class FaultTimeline {
   void add_network_fault(const EventSpan& span);
   template <typename Visitor>
   void visit_path_losses(LanId lan, NodeId sender, NodeId receiver, Visitor visit) const;
-  [[nodiscard]] IntervalSet find_isolations(NodeId node, Direction direction, NodeId other) const;
 
   const PlantConfig* plant_;
   TimeNs deadline_ns_;

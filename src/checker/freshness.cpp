@@ -6,7 +6,6 @@ namespace {
 
 constexpr Clause kMissedCycle{"missed_cycle"};
 constexpr Clause kNotStarted{"not_started"};
-constexpr Clause kNotControlled{"not_controlled"};
 
 constexpr std::string_view kNoFiring = "no_firing";
 
@@ -61,20 +60,6 @@ void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseL
   } else {
     log.add_open_question("the unit has not started yet");
   }
-}
-
-void check_final_control(const UnitEvidence& evidence, TimeInterval final_cycles, PromiseLog& log) {
-  for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
-    // A healthy bridge's misses are breaches of their own.
-    if (!evidence.get_unhealthy(bridge).covers(final_cycles)) return;
-    RowCursor<Firing> cursor(evidence.station.history, bridge, final_cycles);
-    while (const Timed<Firing>* const timed = cursor.read_next()) {
-      if (!timed->row.is_held()) return;
-    }
-  }
-  log.add_breach({kNotControlled, kNoNode, final_cycles, true},
-                 "no bridge has applied a command in the last {} cycles of the run",
-                 final_cycles.get_duration_ns() / evidence.cycle_ns);
 }
 
 FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, UnitAssessment& assessment,

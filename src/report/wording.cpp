@@ -88,7 +88,7 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
 
 constexpr auto kPermanentCauses =
     std::to_array<std::string_view>({kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
-                                     kEventNotStartedText, kCascadeDeviationText});
+                                     kEventNotStartedText, kCascadeDeviationText, kOpenLoopText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 

@@ -52,6 +52,41 @@ def test_unit_must_end_under_control(duration, expected_status):
     assert ("no bridge has applied a command" in summary) == bool(expected_status)
 
 
+@pytest.mark.parametrize("bridge_fault, outage, duration_ms", [
+    ('type = "clock_error", offset_us = 2', 'type = "crash", target = "u01.c*"', 2000),
+    ('type = "clock_error", offset_us = 2', 'type = "link_down", target = "?.hall/up"', 10),
+    ('type = "slow", delay_us = 1', 'type = "crash", target = "u01.s*"', 10),
+    ('type = "isolate", from = "u01.s1"', 'type = "crash", target = "u01.c*"', 10)])
+def test_harmless_fault_of_all_bridges_does_not_hide_a_loss_of_control(bridge_fault, outage, duration_ms):
+    events = [f'{{at_ms = 100, target = "u01.b*", {bridge_fault}}}']
+    run_unit(4000, "", events)
+    summary = run_unit(4000, "", [*events, f"{{at_ms = 500, {outage}, duration_ms = {duration_ms}}}"], 1)
+    assert "no bridge has applied a command" in summary and "Verdict: outside" in summary
+
+
+def test_long_isolation_of_all_bridges_is_a_loss_of_control():
+    cut = '{at_ms = 500, type = "isolate", target = "u01.b*", duration_ms = 300}'
+    assert "no bridge has applied a command" in run_unit(2000, "", [cut], 1)
+
+
+@pytest.mark.parametrize("settings, fault, expected_status", [
+    ("", 'type = "isolate", target = "u01.b[1-7]"', 3),
+    ("", 'type = "isolate", target = "u01.b[1-7]", duration_ms = 500', 0),
+    ("", 'type = "isolate", target = "u01.b[1-3]"', 0),
+    ("", 'type = "sensor_fault", mode = "frozen", target = "u01.s*"', 3),
+    ("sensor.noise_rms_pu = 0", 'type = "sensor_fault", mode = "frozen", target = "u01.s*"', 3),
+    ("", 'type = "sensor_fault", mode = "nan", target = "u01.s*"', 3),
+    ("", 'type = "sensor_fault", mode = "frozen", target = "u01.s[1-4]"', 0)])
+def test_run_that_ends_with_an_open_loop_is_undecided(settings, fault, expected_status):
+    summary = run_unit(2000, settings, [f"{{at_ms = 500, {fault}}}"], expected_status)
+    assert ("leave the voltage unregulated" in summary) == bool(expected_status)
+
+
+def test_run_that_ends_with_constant_commands_is_undecided():
+    fault = '{at_ms = 970, type = "wrong_output", target = "u01.c*", value_pu = 0.3}'
+    assert "leave the voltage unregulated" in run_unit(1000, "", [fault], 3)
+
+
 @pytest.mark.parametrize("value_pu, expected_status", [(1.005, 0), (1.12, 3)])
 def test_event_that_waits_for_a_refused_request_leaves_the_run_undecided(value_pu, expected_status):
     crash = '{at_ms = 0, type = "crash", target = "u01.c1", after_acknowledgement = "raise"}'
