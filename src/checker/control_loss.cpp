@@ -27,7 +27,19 @@ IntervalSet find_firing_cycles(const UnitEvidence& evidence, const IntervalSet& 
   return cycles;
 }
 
-/// Returns when each bridge is stopped or isolated from all controllers, or within its time to rejoin after that.
+/// Returns the times to rejoin after the steps of a bridge's clock by at least a cycle.
+IntervalSet find_clock_step_recoveries(const UnitEvidence& evidence, NodeId bridge) {
+  IntervalSet recoveries;
+  for (const auto& [event, interval] : evidence.station.faults.get_node(bridge).spans) {
+    if (event->type != EventType::kClockError || std::abs(event->offset_us) < to_us(evidence.cycle_ns)) continue;
+    recoveries.add({interval.start_ns, interval.start_ns + kResumeCycleCount * evidence.cycle_ns});
+    if (interval.end_ns < evidence.station.window.end_ns)
+      recoveries.add({interval.end_ns, interval.end_ns + kStartUpCycleCount * evidence.cycle_ns});
+  }
+  return recoveries;
+}
+
+/// Returns when each bridge is stopped or isolated from all controllers, or rejoins after that or after a clock step.
 IntervalSet find_common_bridge_outages(const UnitEvidence& evidence) {
   const FaultTimeline& timeline = evidence.station.faults;
   IntervalSet outages{evidence.station.window};
@@ -37,7 +49,8 @@ IntervalSet find_common_bridge_outages(const UnitEvidence& evidence) {
       isolated = isolated & timeline.find_isolations(bridge, Direction::kIn, controller);
     const NodeFaults& faults = timeline.get_node(bridge);
     outages = outages & ((isolated | faults.stopped).widen(0, kResumeCycleCount * evidence.cycle_ns) |
-                         faults.crashed.widen(0, kRestartCycleCount * evidence.cycle_ns));
+                         faults.crashed.widen(0, kRestartCycleCount * evidence.cycle_ns) |
+                         find_clock_step_recoveries(evidence, bridge));
   }
   // Faults begin and end within cycles.
   return outages.widen(evidence.cycle_ns, evidence.cycle_ns);

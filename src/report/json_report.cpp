@@ -60,6 +60,8 @@ Json convert_unit(const UnitAssessment& unit) {
   for (const TimeInterval& interval : unit.beyond_premise) {
     object["beyond_premise"].push_back({{"start_us", to_us(interval.start_ns)}, {"end_us", to_us(interval.end_ns)}});
   }
+  const TimeNs last_violation_ns = unit.get_promise(Promise::kVoltage).last_violation_ns;
+  object["last_voltage_violation_us"] = convert_time(last_violation_ns < 0 ? kNever : last_violation_ns);
   add_assessment(unit, object);
   return object;
 }

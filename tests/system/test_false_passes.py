@@ -1,5 +1,7 @@
 """Runs in which the plant is not healthy, or the scenario has not happened, do not pass."""
 
+import shutil
+
 import pytest
 from background import read_report
 from program import run_peerex, write_scenario
@@ -60,6 +62,7 @@ def test_unit_must_end_under_control(duration, expected_status):
 def test_harmless_fault_of_all_bridges_does_not_hide_a_loss_of_control(bridge_fault, outage, duration_ms):
     events = [f'{{at_ms = 100, target = "u01.b*", {bridge_fault}}}']
     run_unit(4000, "", events)
+    shutil.rmtree("run")
     summary = run_unit(4000, "", [*events, f"{{at_ms = 500, {outage}, duration_ms = {duration_ms}}}"], 1)
     assert "no bridge has applied a command" in summary and "Verdict: outside" in summary
 

@@ -1,0 +1,28 @@
+"""A cascade attributes a station's breach to other stations only if their faults explain it."""
+
+import pytest
+from program import run_peerex
+from test_voltage_verdicts import run_unit
+
+CASCADE = "plant.station_count = 4\ngrid.shared_ratio = 0.5\n"
+
+
+def make_remote_fault(at_ms):
+    return f'{{at_ms = {at_ms}, type = "wrong_output", target = "s[234].u01.c*", value_pu = 1, duration_ms = 600}}'
+
+
+@pytest.mark.parametrize("duration_ms", [4000, 20000])
+def test_station_is_not_blamed_for_wrong_outputs_in_others(duration_ms):
+    assert "Verdict: outside" in run_unit(duration_ms, CASCADE, [make_remote_fault(500)], 1)
+    assert "Verdict: outside" in run_peerex("check", "run", expected_status=1).stdout
+
+
+def test_breach_before_the_remote_faults_still_fails():
+    settings = CASCADE + "sensor.noise_rms_pu = 0.02"
+    assert "s1   fail" in run_unit(5000, settings, [make_remote_fault(3000)], 1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/cascade-blames-station-for-remote-faults.md")
+def test_report_of_one_station_does_not_blame_it_for_wrong_outputs_in_others():
+    run_unit(4000, CASCADE, [make_remote_fault(500)], 1)
+    assert "Verdict: outside" in run_peerex("check", "run/stations/s1", expected_status=1).stdout
