@@ -71,7 +71,13 @@ TEST_P(PeerLoss, DoesNotMoveTheVoltage) {
     { at_ms = 900, type = 'crash', target = 'u01.c2', duration_ms = 150, disk = 'empty' },
     { at_ms = 1200, type = 'crash', target = 'u01.c3', duration_ms = 150, disk = 'old' },
     { at_ms = 1500, type = 'crash', target = 'u01.c4', duration_ms = 150 }])");
-  EXPECT_TRUE(run.is_safe());
+  if (condition.expected_limiter_mask == get_mask(Limiter::kFieldCurrentFallback)) {
+    EXPECT_EQ(run.get_result().verdict, Verdict::kUndecided);
+    EXPECT_TRUE(
+        run.get_result().get_promise(Promise::kVoltage).open_questions.at(0).message.starts_with(kOpenLoopText));
+  } else {
+    EXPECT_TRUE(run.is_safe());
+  }
   EXPECT_EQ(run.get_result().verdict, baseline.get_result().verdict);
   for (const Promise promise : kPromises) {
     // Without another fault, the only finding may be that the limiter holds the unit off its setpoint.

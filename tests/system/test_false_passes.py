@@ -210,9 +210,3 @@ def test_stability_test_of_an_island_includes_a_lasting_grid_fault(vamax, expect
 def test_cascade_does_not_pass_a_deviation_from_the_twin(noise_pu, expected_status):
     summary = run_unit(3000, f"plant.station_count = 2\nsensor.noise_rms_pu = {noise_pu}", [], expected_status)
     assert ("has left the twin's" in summary) == bool(expected_status) and "run longer" not in summary
-
-
-@pytest.mark.xfail(strict=True, reason="journal/cascade-blames-station-for-remote-faults.md")
-def test_station_is_not_blamed_for_wrong_outputs_in_others():
-    fault = '{at_ms = 500, type = "wrong_output", target = "s[234].u01.c*", value_pu = 1, duration_ms = 600}'
-    assert "Verdict: outside" in run_unit(4000, "plant.station_count = 4\ngrid.shared_ratio = 0.5", [fault], 1)

@@ -18,7 +18,7 @@ def test_station_is_not_blamed_for_wrong_outputs_in_others(duration_ms):
 
 
 def test_breach_before_the_remote_faults_still_fails():
-    settings = CASCADE + "sensor.noise_rms_pu = 0.02"
+    settings = CASCADE + "regulator = {kpr = 150, ta = 0, tr = 0}\nsensor.noise_rms_pu = 0.004"
     assert "s1   fail" in run_unit(5000, settings, [make_remote_fault(3000)], 1)
 
 
