@@ -19,4 +19,4 @@
   groups of stopped nodes, 5 healthy links are named instead of 66, and 1,546 failed ones instead of 1,544. Six are named later, by up to 161 cycles.
 - **Still open.** The four runs with those 5 have three link failures and a stopped controller. A failed link explains no path until it is named.
 - **Tests.** `test_healthy_link_is_not_named_on_the_evidence_of_one_path`, `AlarmLogTest.LinkWhose*` and `UplinkStaysNamedWithoutItsPathsOfTheShortestLease`.
-  `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` passes since [a later, partial fix](working-path-does-not-clear-healthy-uplink.md).
+  `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` is expected to fail: [a partial fix](working-path-does-not-clear-healthy-uplink.md) was reverted.

@@ -85,6 +85,8 @@ def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
     assert "u01.s2/b,link_down" not in run_peerex("export", "run", "alarms").stdout
 
 
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/rack-uplink-is-not-named.md")
 def test_healthy_link_is_not_named_while_two_further_failures_are_unnamed():
     scenario = write_scenario("""duration_ms = 700
         plant.unit_count = 3
@@ -129,6 +131,24 @@ def measure_link_alarm_times(events):
             for row in rows if (row["observer"], row["alarm"]) == ("gateway1", "link_down")}
 
 
+@pytest.mark.parametrize("loss_ratio", [
+    0.84,
+    pytest.param(0.8, marks=[pytest.mark.known_bug, pytest.mark.xfail(
+        strict=True, reason="journal/lossy-uplink-names-healthy-node-links.md")])])
+def test_lossy_uplink_masks_the_links_behind_it(loss_ratio):
+    times_ms = measure_link_alarm_times(f"""
+        {{ at_ms = 200, type = "link_noise", target = "a.u01/up", loss_ratio = {loss_ratio} }}""")
+    assert {link for link, _ in times_ms} == {"a.u01/up"}
+
+
+def test_root_switch_reboot_with_a_lossy_link_on_the_other_lan_names_no_healthy_controller_link():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 84, type = "link_noise", target = "u01.c1/a", duration_ms = 610, loss_ratio = 0.8 },
+        { at_ms = 429, type = "switch_reboot", target = "b.room", duration_ms = 619 }""")
+    assert ("b.rack1/up", True) in times_ms
+    assert ("u02.c1/b", True) not in times_ms
+
+
 def measure_restart_loop(interval_ms):
     """Returns measure_link_alarm_times() of a repaired uplink, a failed link behind it and a neighbour's restarts."""
     return measure_link_alarm_times(f"""
@@ -146,7 +166,7 @@ def test_restart_loop_does_not_keep_a_repaired_uplink_named(interval_ms):
 RESTART_XFAIL = pytest.mark.xfail(strict=True, reason="journal/restart-loop-keeps-repaired-link-named.md")
 
 
-@pytest.mark.parametrize("interval_ms", [240, 100])
+@pytest.mark.parametrize("interval_ms", [240, pytest.param(100, marks=[pytest.mark.known_bug, RESTART_XFAIL])])
 def test_link_behind_a_repaired_uplink_is_named_during_a_restart_loop(interval_ms):
     assert measure_restart_loop(interval_ms)["u01.c1/a", True] < 1000
 

@@ -125,7 +125,6 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
       count_paths(lan, collector, reachable_limits, step);
       mark_failed_ports(lan);
       discard_new_failures(lan, collector, is_unreachable);
-      discard_partial_failures(lan, collector, is_unreachable);
       failed_links_[lan] = find_failed_links(lan, is_silent, is_supported);
     }
   }
@@ -312,34 +311,6 @@ void LinkMonitor::mark_late_detected_ports(LanId lan) {
   }
 }
 
-void LinkMonitor::discard_partial_failures(LanId lan, const AlarmCollector& collector,
-                                           const std::vector<bool>& is_unreachable) {
-  // The links of a failed switch fail together, and would delay each other.
-  if (std::ranges::none_of(links_[lan], &Link::is_named)) return;
-  std::vector<PortCount*> partial_ports;
-  for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) {
-      port.has_exclusive_alarm = false;
-      const bool has_working_path = port.down_count + port.dead_count < port.path_count;
-      if (!link.is_named && port.has_failed && has_working_path) partial_ports.push_back(&port);
-    }
-  }
-  if (partial_ports.empty()) return;
-  const auto get_device = [&](const Link& link) { return static_cast<DeviceId>(&link - links_[lan].data()); };
-  visit_alarmed_paths(lan, collector, [&](const Path& path, bool is_dead) {
-    if (is_dead || is_unreachable[path.observer] || is_unreachable[path.subject]) return;
-    visit_ports(lan, path, [&](const Link& link, PortCount& port) {
-      bool is_exclusive = true;
-      visit_ports(lan, path, [&](const Link& other_link, const PortCount& other_port) {
-        if (other_port.has_failed)
-          is_exclusive &= is_behind(plant_.topology[lan], get_device(other_link), get_device(link));
-      });
-      port.has_exclusive_alarm |= is_exclusive;
-    });
-  });
-  for (PortCount* const port : partial_ports) port->has_failed = port->has_exclusive_alarm;
-}
-
 void LinkMonitor::discard_new_failures(LanId lan, const AlarmCollector& collector,
                                        const std::vector<bool>& is_unreachable) {
   const bool has_named_link = std::ranges::any_of(links_[lan], &Link::is_named);
@@ -394,22 +365,16 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
       if (port.has_failed) link.failure_lease_cycles = std::min(link.failure_lease_cycles, port.lease_cycles);
     }
     const StepIndex delay_cycles = link.depth == 1 ? kRootLinkDelayCycles : kInnerLinkDelayCycles;
-    const bool was_named = link.is_named;
+    const bool was_named = step - delay_cycles > link.failure_step;
     if (!link.has_reachable_node) link.evidence_step = step + kInnerLinkDelayCycles;
     const bool is_failing = has_failed[device] || (was_named && step < link.evidence_step);
+    if (is_failing) link.masking_end_step = step + kMaskingCycles;
     bool is_masked = false;
-    bool has_failing_ancestor = false;
-    for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent) {
+    for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent)
       is_masked |= step < links[parent].masking_end_step;
-      has_failing_ancestor |= links[parent].failure_step != kNoStep;
-    }
     // A link that was named before the one in front of it failed stays named.
     link.failure_step = is_failing && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
-    link.is_named = step - delay_cycles >= link.failure_step && (was_named || !has_failing_ancestor);
-    // A failure that is too short to be named, as during a node's restart, only defers the links behind it.
-    // That of a trunk masks them, or a healthy uplink would be named in its place.
-    if (is_failing && (link.is_named || is_masked || link.has_switch_behind))
-      link.masking_end_step = step + kMaskingCycles;
+    link.is_named = step - delay_cycles >= link.failure_step;
     core.set_condition({.subject = device, .alarm = Alarm::kLinkDown, .active = link.is_named, .lan = lan});
   }
 }

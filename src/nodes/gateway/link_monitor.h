@@ -49,8 +49,6 @@ class LinkMonitor {
     /// The paths of any lease that cross no failed port of a named link, and those of them that are down.
     int independent_count = 0;
     int independent_down_count = 0;
-    /// A down path across it crosses no other failed port, apart from those behind it.
-    bool has_exclusive_alarm = false;
     /// A named link directly behind it has a shorter lease, so a failure of their switch shows there first.
     bool is_detected_late = false;
   };
@@ -113,8 +111,6 @@ class LinkMonitor {
   void mark_failed_ports(LanId lan);
   void count_independent_paths(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
   void mark_late_detected_ports(LanId lan);
-  /// Unmarks a port of an unnamed link if a path across it works, and each down one crosses another failed port.
-  void discard_partial_failures(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
   /// Unmarks a port of a link that is not yet failing if all its alarms can be outdated, or if none of its
   /// independent paths is down.
   void discard_new_failures(LanId lan, const AlarmCollector& collector, const std::vector<bool>& is_unreachable);
