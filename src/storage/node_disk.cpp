@@ -226,9 +226,11 @@ void NodeDisk::execute_transfers(Job& job) const {
   });
   if (!failure) return;
   for (const std::uint32_t number : job.request_numbers) fail_request(number, *failure);
-  // Like an injected failure, it changes nothing.
-  for (; !job.undo_records.empty(); job.undo_records.pop_back())
+  // Like an injected failure, it changes nothing. A write that has already completed remains, as it does in a replay.
+  for (; !job.undo_records.empty(); job.undo_records.pop_back()) {
+    if (queue_.get_request(job.undo_records.back().request_number).status == StorageStatus::kOk) break;
     catch_error([&] { restore_file(job.undo_records.back()); });
+  }
 }
 
 void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error) const {

@@ -4,11 +4,12 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from urllib.parse import urljoin
+from urllib.parse import urljoin, urlsplit
 
 import pytest
 from background import read_replay_events
@@ -408,6 +409,28 @@ def test_second_download_does_not_wait_for_a_hung_file_if_the_other_archive_is_l
         content = path.read_bytes()
         path.write_bytes(content[::-1])
         assert OPENER.open(urljoin(url, path.name), timeout=TIMEOUT_S).read() == content
+
+
+def test_download_overtakes_abandoned_ones_and_a_half_closed_client_is_still_served(hosts):
+    # The wait for the hung index would end early if load made host d count as failed.
+    hosts.failure_timeout_ms = 10_000
+    url, content = hang_record_file(hosts, "d/nodes/archive1")
+    index_path = Path("d/nodes/archive1/index.bin")
+    index_path.unlink()
+    os.mkfifo(index_path)
+
+    def request_download():
+        client = socket.create_connection(("127.0.0.3", hosts.http_port + 1), TIMEOUT_S)
+        client.sendall(f"GET {urlsplit(url).path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n\r\n".encode())
+        client.shutdown(socket.SHUT_WR)
+        return client
+
+    with request_download() as half_closed_client:
+        for _ in range(50):
+            request_download().close()
+        # Each abandoned download takes 4 s.
+        assert OPENER.open(url, timeout=60).read() == content
+        assert half_closed_client.makefile("rb").read().endswith(content)
 
 
 def test_erased_records_keep_their_reason_after_a_takeover(hosts):

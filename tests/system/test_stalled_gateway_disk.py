@@ -38,19 +38,40 @@ def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(store_path):
     check_replay()
 
 
+def fail_overdue_write(plant):
+    """Returns the version in that write."""
+    plant.wait_for_time(500)
+    assert plant.send_request("units/u01/setpoint", {"value_pu": 1.001})[0] == 200
+    plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
+    Path("hung").touch()
+    try:
+        version = plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[1]["version"]
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
+    finally:
+        Path("hung").unlink()
+    return version
+
+
 def test_write_that_fails_after_its_completion_raises_an_alarm_and_is_repeated(store_path, monkeypatch):
     monkeypatch.setenv("HUNG_SYNC_FAILS", "1")
     with start_plant(*SMALL_PLANT) as plant:
-        plant.wait_for_time(500)
-        assert plant.send_request("units/u01/setpoint", {"value_pu": 1.001})[0] == 200
-        plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
-        Path("hung").touch()
-        try:
-            version = plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[1]["version"]
-            plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
-        finally:
-            Path("hung").unlink()
+        version = fail_overdue_write(plant)
         wait_until(lambda: "disk_error" in str(plant.fetch_json("alarms")), TIMEOUT_S)
         wait_until(lambda: store_path.read_bytes().startswith(struct.pack("<Q", version)), TIMEOUT_S)
+        plant.run_command("down")
+    check_replay()
+
+
+@pytest.mark.parametrize("failing_call", ["fdatasync", pytest.param("pwrite", marks=[
+    pytest.mark.known_bug, pytest.mark.xfail(reason="journal/replay-differs-after-slow-version-store-failure.md",
+                                             strict=False)])])
+def test_replay_is_identical_if_the_gateway_restarts_after_an_overdue_write_fails(store_path, monkeypatch,
+                                                                                  failing_call):
+    monkeypatch.setenv("HUNG_SYNC_FAILS", failing_call)
+    with start_plant(*SMALL_PLANT) as plant:
+        fail_overdue_write(plant)
+        plant.inject_fault("crash", "gateway1", "duration_ms=10")
+        end_ms = plant.fetch_json("status", 1)["plant_ms"] + 1500
+        wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
         plant.run_command("down")
     check_replay()

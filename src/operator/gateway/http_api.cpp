@@ -87,6 +87,28 @@ Awaitable<std::shared_ptr<void>> acquire_request_lock(const HttpCall& call, Coro
   co_return lock;
 }
 
+/// Requests whose clients have shut down their connections get at most every second turn while others wait. They are
+/// not dropped, because such a client may still read.
+Awaitable<std::shared_ptr<void>> acquire_record_copy_lock(const HttpCall& call) {
+  thread_local std::vector<std::weak_ptr<const HttpCall*>> waiters;
+  thread_local bool was_last_owner_shut_down = false;
+  const auto waiter = std::make_shared<const HttpCall*>(&call);
+  waiters.push_back(waiter);
+  while (true) {
+    std::shared_ptr<void> lock = co_await acquire_request_lock(call, call.front_end.get_record_copy_mutex());
+    std::erase_if(waiters, [](const auto& other) { return other.expired(); });
+    const bool is_shut_down = call.connection.is_shut_down();
+    const auto has_priority = [&](const auto& other) {
+      const HttpCall& other_call = **other.lock();
+      return other.lock() != waiter && &other_call.front_end == &call.front_end &&
+             !other_call.connection.is_shut_down();
+    };
+    if (is_shut_down && was_last_owner_shut_down && std::ranges::any_of(waiters, has_priority)) continue;
+    was_last_owner_shut_down = is_shut_down;
+    co_return lock;
+  }
+}
+
 /// In a plant on several hosts, copies the archives' indices here, and the record `name` unless that is empty.
 /// Returns `unavailable_sources` and `available_archive_count`, or an empty object if every copy is current.
 /// For `may_skip_copy`, see RecordCache::fetch_for_gateway().
@@ -95,7 +117,7 @@ Awaitable<json> fetch_records(const HttpCall& call, std::string name, bool may_s
   if (front_end.get_options().run_number == 0) co_return json::object();
   // Concurrent copies of records would share the link, and all exceed their timeouts.
   std::shared_ptr<void> lock;
-  if (!name.empty()) lock = co_await acquire_request_lock(call, front_end.get_record_copy_mutex());
+  if (!name.empty()) lock = co_await acquire_record_copy_lock(call);
   json arguments{{"name", name}, {"may_skip_copy", may_skip_copy}};
   co_return co_await front_end.call_simulator(SimulatorCommand::kFetchRecords, std::move(arguments));
 }

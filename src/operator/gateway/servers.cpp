@@ -54,13 +54,16 @@ Awaitable<void> sample_arrivals(const std::vector<std::shared_ptr<ClientConnecti
   }
 }
 
-/// Also true for a client that has only shut down its sending side, which TCP does not distinguish.
 bool is_abandoned(const std::shared_ptr<ClientConnection>& connection) {
-  pollfd request{connection->stream.socket().native_handle(), POLLRDHUP, 0};
-  return connection->is_queued && poll(&request, 1, 0) == 1;
+  return connection->is_queued && connection->is_shut_down();
 }
 
 }  // namespace
+
+bool ClientConnection::is_shut_down() {
+  pollfd request{stream.socket().native_handle(), POLLRDHUP, 0};
+  return poll(&request, 1, 0) == 1;
+}
 
 Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
   const tcp::endpoint endpoint(asio::ip::make_address(front_end.get_options().endpoints.address), port);

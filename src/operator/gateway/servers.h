@@ -17,6 +17,9 @@ struct ClientConnection {
   /// The request changes nothing, and waits for earlier ones of its kind.
   bool is_queued = false;
   ArrivalClock arrival_clock{stream.socket().native_handle()};
+
+  /// Also true for a client that has only shut down its sending side, which TCP does not distinguish.
+  [[nodiscard]] bool is_shut_down();
 };
 
 /// Serves one request of a connection, and returns whether the connection stays open. An exception closes it.
