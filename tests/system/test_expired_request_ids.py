@@ -4,6 +4,7 @@ import csv
 import fcntl
 import json
 import os
+import shutil
 import struct
 import tarfile
 import threading
@@ -469,3 +470,21 @@ def test_eviction_of_an_earlier_runs_id_is_no_breach_after_an_event_that_kept_it
         *(format_request(5000 + 10 * index, request_id=f"new{index}") for index in range(10))], "--runtime=inprocess")
     rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
     assert rows[-1]["request_id"] == "shift-42" and int(rows[-1]["version"]) > int(rows[-2]["version"])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/evicted-id-false-fail-remains-on-several-hosts.md")
+def test_eviction_after_an_unanswered_attempt_is_no_breach_without_the_initial_stores():
+    run_until_table_is_almost_full("--runtime=inprocess")
+    run_requests("second", 'duration_ms = 2500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
+        '{at_ms = 50, type = "isolate", target = "gateway2", duration_ms = 200}', format_request(89, gateway=2),
+        format_request(500, 1.0005), format_request(1300, 1.0005),
+        *(format_request(1000 + 10 * index, request_id=f"new{index}") for index in range(10))], "--runtime=inprocess")
+    # A run on several hosts has no such directory.
+    shutil.rmtree("second/initial_state")
+    try:
+        run_peerex("check", "second")
+    except AssertionError as error:
+        if "acknowledged request_id shift-42" in str(error):
+            pytest.fail("the checker reports the reuse of an evicted id as a breach")
+        raise
