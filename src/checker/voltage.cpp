@@ -173,7 +173,7 @@ class VoltageChecker {
       state_.above_setpoint.excess_pu *= sample.decay_factor;
     }
     if (excess_pu > 0) {
-      add_band_breach(cycle, sample, excess_pu, grid_pu, deviation_pct);
+      add_band_breach(cycle, row, sample, excess_pu, grid_pu, deviation_pct);
     } else if (is_beyond_band && !is_failing(time_ns)) {
       add_excursion(cycle, *sample.voltage_error_pct, deviation_pct, grid_pu >= sample.width_pu);
     }
@@ -246,12 +246,21 @@ class VoltageChecker {
   }
 
   /// Returns the index in kLimits of a limit that acts, and that can hold the unit on its side of the setpoint.
-  [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const EnvelopeSample& sample, double grid_pu,
+  [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const MachineObservation& row,
+                                                      const EnvelopeSample& sample, double grid_pu,
                                                       bool is_below) const {
     for (std::size_t index = 0; index < limits_.size(); ++index) {
       if ((is_below ? kLimits[index].holds_below : kLimits[index].holds_above) && limits_[index].contains(time_ns))
         return index;
     }
+    // Beyond the under-excitation limit, the volts_per_hertz limiter overrides the limiter that holds the unit above.
+    const auto& limiters = evidence_.station.plant.units[evidence_.unit].regulator.limiters;
+    const double min_reactive_pu =
+        row.voltage_pu * row.voltage_pu *
+        std::lerp(limiters.uel_q0_pu, limiters.uel_q1_pu, static_cast<double>(std::abs(row.active_power_pu)));
+    constexpr auto kVoltsPerHertzIndex = static_cast<std::size_t>(Limiter::kVoltsPerHertz);
+    if (row.reactive_power_pu <= min_reactive_pu && limits_[kVoltsPerHertzIndex].contains(time_ns))
+      return kVoltsPerHertzIndex;
     // A grid event moves the voltage from a reference at the bound as far as from any other reference.
     return sample.setpoint_bound_distance_pu < grid_pu ? std::optional(kSetpointRangeIndex) : std::nullopt;
   }
@@ -283,13 +292,13 @@ class VoltageChecker {
     }
   }
 
-  void add_band_breach(TimeInterval cycle, const EnvelopeSample& sample, double excess_pu, double grid_pu,
-                       double deviation_pct) {
+  void add_band_breach(TimeInterval cycle, const MachineObservation& row, const EnvelopeSample& sample,
+                       double excess_pu, double grid_pu, double deviation_pct) {
     const RegulatedQuantity& quantity = sample.quantity;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
     const bool is_below = quantity.value_pu < quantity.setpoint_pu;
     VoltageState::LimitedExcess& limited = is_below ? state_.below_setpoint : state_.above_setpoint;
-    const std::optional<std::size_t> limit_index = find_limit(cycle.start_ns, sample, grid_pu, is_below);
+    const std::optional<std::size_t> limit_index = find_limit(cycle.start_ns, row, sample, grid_pu, is_below);
     if (!fault_cause && std::isfinite(excess_pu) && limit_index)
       limited = {std::max(limited.excess_pu, excess_pu), *limit_index};
     if (!fault_cause && excess_pu <= limited.excess_pu) {

@@ -433,6 +433,17 @@ def test_download_overtakes_abandoned_ones_and_a_half_closed_client_is_still_ser
         assert half_closed_client.makefile("rb").read().endswith(content)
 
 
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="journal/hung-index-delays-record-requests.md")
+def test_second_download_does_not_wait_for_a_hung_index(hosts):
+    hosts.failure_timeout_ms = 10_000
+    url, content = hang_record_file(hosts, "d/nodes/archive1")
+    index_path = Path("d/nodes/archive1/index.bin")
+    index_path.unlink()
+    os.mkfifo(index_path)
+    assert OPENER.open(url, timeout=TIMEOUT_S).read() == content
+    assert OPENER.open(url, timeout=3).read() == content
+
+
 def test_erased_records_keep_their_reason_after_a_takeover(hosts):
     hosts.start_hosts(*SHARES)
     load = wait_for_run(hosts)

@@ -524,3 +524,16 @@ def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(expected
             outcomes = {record["name"]: (record["state"], record["reason"]) for record in list_records(plant)}
             plant.run_command("down")
         assert outcomes == dict(zip(names, [expected_outcome] * 6 + [("complete", "")] * 6))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/hung-index-delays-record-requests.md")
+def test_hung_index_does_not_block_the_list_of_the_other_archive():
+    store_records()
+    with start_plant("--jobs", 1) as plant:
+        plant.wait_for_time(200)
+        plant.inject_fault("pause", "archive*")
+        advance_time(plant, 100)
+        index_path = Path("plant/nodes/archive1/index.bin")
+        index_path.unlink()
+        os.mkfifo(index_path)
+        assert json.load(OPENER.open(plant.get_url("records"), timeout=12))["records"]
