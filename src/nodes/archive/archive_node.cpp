@@ -359,7 +359,7 @@ class ArchiveNode final : public Node {
                                                         .sensor = sensor,
                                                         .stage = entry.stage,
                                                         .reason = entry.reason});
-    if (retention_count_ > 0) retention_keys_.push_back(key);
+    if (retention_count_ > 0) retention_keys_.insert({.unit = key.unit, .sensor_index = key.sensor_index});
     if (key.trigger_cycle < first_cycle_ && get_sensor_count(key) < layout_.sensors_per_unit)
       earlier_run_keys_.push_back(key);
     // The alarm lasts until the sensor's newest lost record, or a later one, is complete.
@@ -448,8 +448,8 @@ class ArchiveNode final : public Node {
   std::uint64_t reported_revision_ = 0;
   /// Records of triggers that had fewer sensors than the present plant.
   std::vector<RecordKey> earlier_run_keys_;
-  /// Records whose outcomes may have made older ones expire.
-  std::vector<RecordKey> retention_keys_;
+  /// One key, with trigger_cycle 0, for each sensor whose outcomes may have made older records expire.
+  std::set<RecordKey> retention_keys_;
   std::map<NodeId, Cycle> newest_lost_cycles_;
 };
 
