@@ -74,7 +74,7 @@ struct CarriedEvidence {
     std::uint32_t archive_mask = 0;
   };
 
-  /// node_dead and bridge_holding.
+  /// node_dead, bridge_holding and the archives' capacity_exceeded.
   std::vector<ActiveAlarm> alarms;
   /// Of each unit, in the order in which they were sent: its highest acknowledgement, the unanswered and unknown
   /// requests after that, and each different result of the request ids that its controllers must still know.

@@ -187,6 +187,17 @@ class RecordChecker {
     return capacity_.exceeds_capacity(archive, record.sensor, record.trigger_cycle);
   }
 
+  /// Returns when `archive` reported capacity_exceeded on a disk that a later fault wiped. Only there is the alarm the
+  /// evidence, because the index no longer exists.
+  [[nodiscard]] IntervalSet find_overflows_before_wipe(NodeId archive) const {
+    IntervalSet overflows;
+    for (const TimeInterval& interval : station_.capacity_alarms[archive]) {
+      if (find_wipe_time(faults_, {.archive = archive, .time_ns = interval.start_ns}) != kNever)
+        overflows.add(interval);
+    }
+    return overflows;
+  }
+
   /// Returns the number of archives that, from the start of the record until `end_ns`, were healthy and could exchange
   /// frames with a healthy `node`. An archive without capacity for the record does not count.
   [[nodiscard]] std::ptrdiff_t count_available_archives(const RecordEvidence& record, NodeId node,
@@ -198,7 +209,7 @@ class RecordChecker {
                                                         TimeInterval lifetime) const {
     if (evidence_.get_unhealthy(node).overlaps(lifetime)) return 0;
     return std::ranges::count_if(get_role_nodes(station_.layout, NodeRole::kArchive), [&](NodeId archive) {
-      if (exceeds_capacity(record, archive)) return false;
+      if (exceeds_capacity(record, archive) || find_overflows_before_wipe(archive).overlaps(lifetime)) return false;
       return archive == node ||
              !(evidence_.get_unhealthy(archive) | faults_.find_mutual_outages(node, archive)).overlaps(lifetime);
     });
@@ -326,14 +337,15 @@ class RecordChecker {
       fault_free = fault_free - find_transfer_faults(archive);
 
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
-      if (record.reports.empty() && exceeds_capacity(record, archive)) continue;
+      if (exceeds_capacity(record, archive)) continue;
       IntervalSet knows_trigger;
       for (const auto& [node, interval, report] : record.knowledge) {
         knows_trigger |=
             IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
-                               faults_.find_mutual_outages(record.sensor, archive);
+                               faults_.find_mutual_outages(record.sensor, archive) -
+                               find_overflows_before_wipe(archive);
       // Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way.
       if (const auto overrun = judge_delays(record, archive, able, kSpoolRecordCount)) {
         log_.add_breach(make_breach(kStalled, record, overrun->interval),
@@ -359,7 +371,8 @@ class RecordChecker {
         (event->disk_fault_mode == DiskFaultMode::kSlow ? slow_disk : failing_disk).add(interval);
       }
     }
-    const IntervalSet outages = faults_.get_node(archive).stopped | (failing_disk - slow_disk);
+    const IntervalSet outages =
+        faults_.get_node(archive).stopped | (failing_disk - slow_disk) | find_overflows_before_wipe(archive);
     return node == archive ? outages : outages | (faults_.find_mutual_outages(node, archive) - lossy_links);
   }
 
@@ -403,7 +416,7 @@ class RecordChecker {
     }
     const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
-                             faults_.find_mutual_outages(source.archive, archive);
+                             faults_.find_mutual_outages(source.archive, archive) - find_overflows_before_wipe(archive);
     if (const auto overrun = judge_delays(record, archive, able)) {
       log_.add_breach(
           make_breach(kNotReplicated, record, overrun->interval),

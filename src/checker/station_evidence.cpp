@@ -31,13 +31,17 @@ void read_alarms(NodeId observer, StationEvidence& station) {
       station.active_alarms.push_back({start_ns, observer, {.subject = subject, .alarm = alarm, .active = 1}});
     if (alarm == Alarm::kNodeDead) {
       station.death_alarms[subject].push_back({observer, interval});
+    } else if (alarm == Alarm::kCapacityExceeded) {
+      station.capacity_alarms[subject].add(interval);
     } else {
       station.holding_alarms[subject].add(interval);
     }
   };
   std::map<std::pair<Alarm, NodeId>, TimeNs> raise_times;
   const auto add_change = [&](TimeNs time_ns, const AlarmChange& change) {
-    if (change.alarm != Alarm::kNodeDead && change.alarm != Alarm::kBridgeHolding) return;
+    const bool is_capacity_alarm = change.alarm == Alarm::kCapacityExceeded && change.subject == observer &&
+                                   station.layout.get_role(observer) == NodeRole::kArchive;
+    if (change.alarm != Alarm::kNodeDead && change.alarm != Alarm::kBridgeHolding && !is_capacity_alarm) return;
     if (change.subject >= station.layout.get_node_count()) {
       throw EvidenceError("the {} alarm of {} at {} ns has the invalid subject {}", get_name(change.alarm),
                           station.layout.get_node_name(observer), time_ns, change.subject);
@@ -91,6 +95,7 @@ StationEvidence::StationEvidence(const StoredRun& stored_run, const CarriedEvide
       host_stalls(run),
       death_alarms(layout.get_node_count()),
       holding_alarms(layout.get_node_count()),
+      capacity_alarms(layout.get_node_count()),
       attempts(layout.unit_count),
       archive_reports(layout.unit_count) {
   for (int node = 0; node < layout.get_node_count(); ++node) read_alarms(node, *this);

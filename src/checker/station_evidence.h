@@ -40,10 +40,11 @@ struct StationEvidence {
   TimeNs cycle_ns;
   FaultTimeline faults;
   HostStalls host_stalls;
-  /// node_dead and bridge_holding alarms, indexed by subject.
+  /// node_dead, bridge_holding and capacity_exceeded alarms, indexed by subject.
   std::vector<std::vector<AlarmSpan>> death_alarms;
   std::vector<IntervalSet> holding_alarms;
-  /// Those of both that are active at the window's end.
+  std::vector<IntervalSet> capacity_alarms;
+  /// Those of all three that are active at the window's end.
   std::vector<CarriedEvidence::ActiveAlarm> active_alarms;
   /// Indexed by UnitId.
   std::vector<std::vector<RequestAttempt>> attempts;

@@ -106,6 +106,24 @@ TEST(Records, FailsIfTheSensorWasNotSampling) {
   expect_violations(run, {"records false_complete fail"});
 }
 
+TEST(Records, ACapacityAlarmExcusesADelayOnlyOnADiskThatIsLaterWiped) {
+  for (const std::string_view disk : {"kept", "empty"}) {
+    for (const int alarm_ms : {101, 2900}) {
+      TriggeredRun run(fmt::format("event = [{{at_ms = 10, type = 'crash', target = 'archive2'}}, "
+                                   "{{at_ms = 3000, type = 'crash', target = 'archive1', disk = '{}'}}]",
+                                   disk),
+                       3100);
+      run.add_row("archive1", alarm_ms,
+                  AlarmChange{.subject = run.get_id("archive1"), .alarm = Alarm::kCapacityExceeded, .active = 1});
+      if (disk == "empty" && alarm_ms == 101) {
+        expect_violations(run, {"records no_outcome fail"});
+      } else {
+        expect_violations(run, {"records stalled fail"});
+      }
+    }
+  }
+}
+
 TEST(Records, RequiresAReasonAndAFaultForALoss) {
   const auto check_loss = [](std::string_view scenario, RecordLossReason reason,
                              const std::set<std::string>& expected) {

@@ -5,7 +5,12 @@ import lzma
 import struct
 from pathlib import Path
 
+import pytest
+
 from program import run_peerex, write_scenario
+
+TRIGGERS = '{at_ms = 500, type = "trigger_record", target = "u01", repeat_count = 3, repeat_interval_ms = 300}'
+RUN_ARGUMENTS = ["--runtime", "inprocess", "--jobs", 1, "--output"]
 
 
 def test_a_wiped_archive_of_40_units_is_repaired_within_the_time_limit():
@@ -54,16 +59,56 @@ def make_index_of_lost_records(template: bytes, record_count: int) -> bytes:
     return content
 
 
-def test_records_beyond_the_capacity_of_the_archives_end_as_not_archived():
-    plant = "plant.unit_count = 1\nrecorder = {pre_trigger_ms = 0, post_trigger_ms = 10}\n"
-    event = '{at_ms = 500, type = "trigger_record", target = "u01", repeat_count = 3, repeat_interval_ms = 300}'
-    arguments = ["--runtime", "inprocess", "--jobs", 1, "--output"]
-    run_peerex("run", write_scenario(f"{plant}event = [{event}]\nduration_ms = 2000"), *arguments, "first")
+def write_large_archive_scenario(record_count: int, text: str) -> Path:
+    """Returns the scenario `text` for a one-unit plant whose archives both start with `record_count` entries."""
+    plant = "plant.unit_count = 1\nrecorder.pre_trigger_ms = 0\nrecorder.post_trigger_ms = 10\n"
+    run_peerex("run", write_scenario(f"{plant}event = [{TRIGGERS}]\nduration_ms = 2000"), *RUN_ARGUMENTS, "first")
     paths = list(Path("first/nodes").glob("archive?/index.bin"))
-    index = make_index_of_lost_records(paths[0].read_bytes(), 262_140)
+    index = make_index_of_lost_records(paths[0].read_bytes(), record_count)
     for path in paths:
         path.write_bytes(index)
-    scenario = f'{plant}event = [{event}]\nduration_ms = 12000\ninitial_state = "first"\ntiming.first_cycle = 1000000'
-    run_peerex("run", write_scenario(scenario), *arguments, "second")
+    return write_scenario(f'{plant}initial_state = "first"\ntiming.first_cycle = 1000000\n{text}')
+
+
+def test_records_beyond_the_capacity_of_the_archives_end_as_not_archived():
+    scenario = write_large_archive_scenario(262_140, f"event = [{TRIGGERS}]\nduration_ms = 12000")
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
     rows = run_peerex("export", "second", "records").stdout
     assert (rows.count(",complete,"), rows.count(",not_archived,")) == (4, 14)
+
+
+def test_a_large_retention_count_does_not_hang_the_archives_after_a_start():
+    scenario = write_large_archive_scenario(240_006, "recorder.retention_count = 40000\nduration_ms = 4500")
+    # One scan for each entry, instead of each sensor, visits 2e10 entries.
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "second", timeout_s=120)
+    versions = Path("second/nodes/archive1/index.bin").read_bytes()[4::128]
+    assert versions.count(2) == 240_000
+
+
+@pytest.mark.parametrize("target, duration", [("archive1", ", duration_ms = 100"), ("archive*", "")])
+def test_the_wipe_of_a_full_archive_does_not_fail_the_earlier_records(target, duration):
+    crash = f'{{at_ms = 4000, type = "crash", target = "{target}", disk = "empty"{duration}}}'
+    scenario = write_large_archive_scenario(262_140, f"event = [{TRIGGERS}, {crash}]\nduration_ms = 5000")
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
+
+
+@pytest.mark.parametrize("record_count", [6000, pytest.param(150_000, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/large-archive-delays-replication-after-restart.md"))])
+def test_a_restarted_archive_copies_new_records_within_the_time_limit(record_count):
+    scenario = write_large_archive_scenario(record_count, """
+        duration_ms = 4500
+        event = [{at_ms = 50, type = "crash", target = "archive1", duration_ms = 1200},
+            {at_ms = 100, type = "trigger_record", target = "u01", repeat_count = 10, repeat_interval_ms = 110}]
+        """)
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/sustained-triggers-delay-record-outcomes.md")
+def test_sustained_triggers_get_their_outcomes_within_the_time_limit():
+    scenario = write_scenario("""
+        duration_ms = 8000
+        plant = {unit_count = 1, bridges_per_unit = 4}
+        recorder = {pre_trigger_ms = 0, post_trigger_ms = 10, sample_rate_hz = 1000}
+        event = [{at_ms = 100, type = "trigger_record", target = "u01", repeat_count = 1200, repeat_interval_ms = 6}]
+        """)
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "run")

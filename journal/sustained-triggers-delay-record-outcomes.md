@@ -1,0 +1,15 @@
+# Sustained triggers every few milliseconds delay the outcomes (open)
+
+**Found by** a model that tested large archives.
+
+**How it shows.** With `post_trigger_ms = 10` and no fault, triggers every 12 ms on 8 units give `stalled` for those after 10 s, and every 6 ms on one unit for those after 3.7 s.
+For 19 s, every 12 ms on one unit and every 50 ms on 8 pass.
+
+**The verdict is right.** The promise has no premise on the trigger rate, and the samples of the 8 units need only 8 Mbit/s. The losses as `spool_full` are allowed, but their late outcomes are not.
+
+**Cause,** by reading. An archive opens at most one transfer for each sensor in a round of 10 cycles, oldest first, also for a record that the sensor could not keep. Faster triggers
+make the queue grow.
+
+**Not attempted.** A sensor would have to report many lost records in one message, which changes the protocol.
+
+**Test:** `test_sustained_triggers_get_their_outcomes_within_the_time_limit` is expected to fail.
