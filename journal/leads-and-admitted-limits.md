@@ -257,5 +257,5 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | A stale unit's card omits "Breaker open" | fixed | stale-unit-omits-breaker-open.md |
 | The console stays on an isolated gateway | fixed | console-stays-on-isolated-gateway.md |
 | Slow sensors, bridges and controllers in `peerex status` and the console | fixed | Their values were marked stale, but their late alarms were not: slow-sensors-hide-alarms.md. |
-| Triggers every 12 ms on 8 units for 65 s give `stalled` | not tried | Seen once; that load exceeds the upload rate. |
+| Triggers every 12 ms on 8 units for 65 s give `stalled` | open | The verdict is right. By reading, the cause is one transfer for each lost record, not the upload rate: `sustained-triggers-delay-record-outcomes.md`. |
 | With retention, expired lost rows return after both archives are wiped | not tried | Seen once; the records are gone either way. |
