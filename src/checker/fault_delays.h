@@ -1,6 +1,5 @@
 #pragma once
 
-#include <limits>
 #include <vector>
 
 #include "checker/station_evidence.h"
@@ -25,8 +24,8 @@ class FaultDelayCursor {
 
   /// Requires that `publish_ns` does not decrease between calls.
   [[nodiscard]] FaultDelay find_delay(TimeNs publish_ns);
-  /// Of the smallest frame on the faster LAN, with empty queues and no fault.
-  [[nodiscard]] double get_min_latency_us() const { return min_latency_us_; }
+  /// Of the smallest frame on the faster of the LANs that can carry it, with empty queues and healthy nodes.
+  [[nodiscard]] double find_min_latency_us(TimeNs publish_ns) const;
 
  private:
   [[nodiscard]] double compute_babble_delay_us(const Event& babble, double elapsed_us) const;
@@ -34,7 +33,8 @@ class FaultDelayCursor {
   const StationEvidence* station_;
   /// The links of the path on each LAN.
   std::array<std::vector<DeviceId>, kLanCount> links_;
-  double min_latency_us_ = std::numeric_limits<double>::infinity();
+  std::array<double, kLanCount> min_latencies_us_{};
+  std::array<IntervalSet, kLanCount> outages_;
   /// In descending order of their start.
   std::vector<EventSpan> future_spans_;
   std::vector<EventSpan> recent_spans_;

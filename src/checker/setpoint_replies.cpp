@@ -157,6 +157,7 @@ class ReplyChecker {
     const bool is_reused =
         has_earlier_use || has_expired || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
     if (attempt.is_acknowledged()) {
+      if (!was_acknowledged && !id.proofs.empty()) check_earlier_binding(attempt, *id.proofs.front());
       check_acknowledgement(attempt, *first, is_valid);
     } else if (!is_valid || is_reused) {
       return;
@@ -313,6 +314,16 @@ class ReplyChecker {
       log_.add_breach(breach, "gave version {} to a retry of request_id {}, which was acknowledged with version {}",
                       retry.reply.version, retry.request_id, acknowledged.reply.version);
     }
+  }
+
+  /// `proof` showed a binding from before the evidence, although its value differs from that of `acknowledged`.
+  void check_earlier_binding(const RequestAttempt& acknowledged, const RequestAttempt& proof) {
+    if (proof.replied_ns >= acknowledged.sent_ns || is_version_older(acknowledged.reply.version, proof.sent_ns) ||
+        !is_id_lost(proof, acknowledged))
+      return;
+    log_.add_breach({kSetpointErased, acknowledged.gateway, {acknowledged.sent_ns, acknowledged.replied_ns}, true},
+                    "gave version {} to a retry of request_id {}, which was already bound", acknowledged.reply.version,
+                    acknowledged.request_id);
   }
 
   void check_acknowledgement(const RequestAttempt& attempt, const RequestAttempt& first, bool is_valid) {

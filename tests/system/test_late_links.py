@@ -11,12 +11,23 @@ from program import run_peerex, write_scenario
     ("u01.c2", "delay_us = 650", 'type = "babble", rate_mbit_s = 10'),
     ("u01.s1", "rate_mbit_s = 1", 'type = "babble", rate_mbit_s = 0.01'),
     ("u01.s1", "delay_us = 400", 'type = "slow", delay_us = 100'),
-    pytest.param("u01.b3", "rate_mbit_s = 10", 'type = "babble", rate_mbit_s = 0.05',
-                 marks=pytest.mark.xfail(strict=True, reason="journal/rare-babble-hides-late-link.md"))])
+    *(pytest.param(node, setting, 'type = "babble", rate_mbit_s = 0.05',
+                   marks=pytest.mark.xfail(strict=True, reason="journal/rare-babble-hides-late-link.md"))
+      for node, setting in [("u01.b3", "rate_mbit_s = 10"), ("u01.s1", "rate_mbit_s = 2")])])
 def test_link_that_is_late_without_the_fault_fails(node, setting, fault):
     scenario = write_scenario(f"""duration_ms = 1000
         plant.unit_count = 1
         link."{node}/?".{setting}
         event = [{{at_ms = 0, target = "{node}", {fault}}}]""")
+    run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
+    assert read_report("run")["promises"]["deadline"]["verdict"] == "fail"
+
+
+def test_babble_does_not_excuse_a_late_link_on_the_only_working_lan():
+    scenario = write_scenario("""duration_ms = 1000
+        plant.unit_count = 1
+        link."u01.s1/a".delay_us = 400
+        event = [{at_ms = 0, target = "u01.s1", type = "babble", rate_mbit_s = 0.05},
+                 {at_ms = 0, target = "u01.s1/b", type = "link_down"}]""")
     run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
     assert read_report("run")["promises"]["deadline"]["verdict"] == "fail"
