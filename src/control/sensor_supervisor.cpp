@@ -297,6 +297,12 @@ double SensorSupervisor::compute_error_pu(const Measurement& reading, const Refe
 
 bool SensorSupervisor::has_recovered(const Measurement& reading, const References& references) const {
   if (!std::isnan(references.median_pu)) {
+    // No estimate can exclude the remaining sensors if they fail later, so their median is not a sufficient reference.
+    const double observed_pu = observer_.get_voltage_pu();
+    if (estimator_.has_independent_supply() && std::isnan(references.estimate_pu) &&
+        std::abs(reading.voltage_pu - observed_pu) < std::abs(references.median_pu - observed_pu)) {
+      return true;
+    }
     return std::abs(reading.voltage_pu - references.median_pu) <= tolerance_pu_ / 2 &&
            compute_error_pu(reading, references, 0.5) == 0;
   }

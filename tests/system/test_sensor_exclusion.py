@@ -9,6 +9,11 @@ from test_voltage_verdicts import run_unit
 OBSERVER_RESET_FAULTS = ['type = "crash"', 'type = "isolate", from = "u01.s?"']
 
 
+def read_last_rejection_states() -> dict[str, str]:
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    return {row["subject"]: row["active"] for row in rows if row["alarm"] == "sensor_rejected"}
+
+
 def test_short_circuit_beside_crashed_bridges_does_not_exclude_the_correct_sensors():
     settings = """plant.bridges_per_unit = 3
         generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}"""
@@ -37,9 +42,7 @@ def test_alarms_clear_after_repeated_overvoltage_ties_with_an_independent_supply
     run_unit(7000, 'regulator.model = "SEXS"',
              ['{at_ms = 200, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, '
               "duration_ms = 1000, repeat_count = 2, repeat_interval_ms = 1200}"], 1)
-    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
-    last_states = {row["subject"]: row["active"] for row in rows if row["alarm"] == "sensor_rejected"}
-    assert last_states == {"u01.s1": "0", "u01.s2": "0", "u01.s3": "0"}
+    assert read_last_rejection_states() == {"u01.s1": "0", "u01.s2": "0", "u01.s3": "0"}
 
 
 @pytest.mark.parametrize("parameter_spread, status", [(0.05, 3), pytest.param(0.5, 1, marks=[
@@ -99,4 +102,50 @@ def test_overvoltage_tie_does_not_trip_the_unit_after_an_observer_reset(fault):
     events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, ramp_ms = 1000}',
               f'{{at_ms = 300, {fault}, target = "u01.c?", duration_ms = 30}}']
     if "tripped by the overvoltage protection" in run_unit(3000, 'regulator.model = "SEXS"', events, 1):
+        pytest.fail("the overvoltage protection tripped the unit")
+
+
+def format_gain_fault(at_ms: int, sensors: str, gain: float, **options: int) -> str:
+    """`sensors` has one digit for each sensor, and `options` are further keys of the event."""
+    suffix = "".join(f", {key} = {value}" for key, value in options.items())
+    return (f'{{at_ms = {at_ms}, type = "sensor_fault", target = "u01.s[{sensors}]", mode = "gain", '
+            f"gain = {gain}{suffix}}}")
+
+
+@pytest.mark.parametrize("repaired_sensors, events, expected_rejected", [
+    ("123", [format_gain_fault(2000, "45", 0.7, ramp_ms=2000)], {"u01.s4", "u01.s5"}),
+    ("123", [format_gain_fault(2000, "456", 2, ramp_ms=2000)], set()),
+    ("123", ['{at_ms = 2000, type = "crash", target = "u01.s5"}', format_gain_fault(2100, "4", 0.5)], {"u01.s4"}),
+    ("12", [format_gain_fault(2000, "3", 0.9, ramp_ms=1000)], {"u01.s3"})],
+    ids=["low_gain", "high_gain", "sensor_crash", "four_sensors"])
+def test_repaired_sensors_are_readmitted_while_the_remaining_ones_fail(repaired_sensors, events, expected_rejected):
+    settings = f'regulator.model = "SEXS"\nplant.sensors_per_unit = {2 * len(repaired_sensors)}'
+    first_fault = format_gain_fault(200, repaired_sensors, 0.8, duration_ms=2000)
+    assert "tripped" not in run_unit(8000, settings, [first_fault, *events], 1)
+    assert {sensor for sensor, state in read_last_rejection_states().items() if state == "1"} == expected_rejected
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/second-sensor-fault-after-overvoltage-tie-trips-unit.md")
+@pytest.mark.parametrize("sensor_count, events", [
+    (6, [format_gain_fault(400, "123", 0.8), format_gain_fault(2800, "45", 0.7, ramp_ms=300)]),
+    (4, [format_gain_fault(300, "12", 0.8), format_gain_fault(2000, "3", 1.5, ramp_ms=300)])],
+    ids=["low_gain", "high_gain"])
+def test_second_sensor_fault_during_an_overvoltage_exclusion_does_not_trip_the_unit(sensor_count, events):
+    settings = f'regulator.model = "SCRX"\nregulator.cswitch = 1\nplant.sensors_per_unit = {sensor_count}'
+    if "tripped by the overvoltage protection" in run_unit(8000, settings, events, 1):
+        pytest.fail("the overvoltage protection tripped the unit")
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/small-calibration-errors-disable-overvoltage-tie-break.md")
+@pytest.mark.parametrize("settings, events", [
+    ("", [format_gain_fault(1, "4", 1.007), format_gain_fault(1, "5", 0.993)]),
+    ("", [format_gain_fault(1, "123456", 0.981)]),
+    ("sensor.noise_rms_pu = 0.02", [])], ids=["gain_mismatch", "common_gain_error", "noise"])
+def test_overvoltage_tie_does_not_trip_the_unit_with_small_sensor_errors(settings, events):
+    summary = run_unit(8000, f'regulator.model = "SEXS"\n{settings}', [*events, format_gain_fault(3000, "123", 0.5)], 1)
+    if "tripped by the overvoltage protection" in summary:
         pytest.fail("the overvoltage protection tripped the unit")
