@@ -145,11 +145,18 @@ double SensorSupervisor::update_transient_age_s(const Measurement& median, bool 
 
 void SensorSupervisor::update_observer(const SelectedMeasurement& selected, bool is_tie) {
   const double time_s = static_cast<double>(selected.oldest_sample_cycle) * cycle_s_;
-  if (std::abs(time_s - std::exchange(observer_time_s_, time_s)) > kMaxObserverGapS + cycle_s_) observer_.reset();
+  const double elapsed_s = time_s - observer_time_s_;
+  // A cycle with an old sample advances the observer too, so it must not count as a gap later.
+  observer_time_s_ = std::max(time_s, observer_time_s_ + cycle_s_);
+  if (std::abs(elapsed_s) > kMaxObserverGapS + cycle_s_) observer_.reset();
   observer_age_s_ += cycle_s_;
   if (std::isnan(observer_.get_voltage_pu())) {
     has_steady_start_ = !is_tie;
     observer_age_s_ = 0;
+    observer_time_s_ = time_s;
+  } else {
+    // The fluxes also changed in the cycles without a sample.
+    for (long cycle = 1; cycle < std::lround(elapsed_s / cycle_s_); ++cycle) observer_.update(selected.measurement);
   }
   observer_.update(selected.measurement);
   if (observer_age_s_ < kSteadyStartTimeS) has_steady_start_ &= observer_.get_uncertainty_pu() <= tolerance_pu_;

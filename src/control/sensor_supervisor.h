@@ -93,7 +93,7 @@ class SensorSupervisor {
   double tolerance_pu_;
   double cycle_s_;
   double max_setpoint_pu_;
-  /// The time of the observer's last sample.
+  /// The time up to which the observer has integrated.
   double observer_time_s_ = 0;
   double observer_age_s_ = 0;
   double last_field_current_pu_ = NAN;

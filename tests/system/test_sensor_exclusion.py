@@ -1,6 +1,8 @@
 """Which sensors the controllers exclude if three of the six are wrong."""
 
 import csv
+import json
+from pathlib import Path
 
 import pytest
 from program import run_peerex
@@ -149,3 +151,15 @@ def test_overvoltage_tie_does_not_trip_the_unit_with_small_sensor_errors(setting
     summary = run_unit(8000, f'regulator.model = "SEXS"\n{settings}', [*events, format_gain_fault(3000, "123", 0.5)], 1)
     if "tripped by the overvoltage protection" in summary:
         pytest.fail("the overvoltage protection tripped the unit")
+
+
+def test_sample_gaps_in_a_short_circuit_do_not_delay_the_exclusion_of_wrong_sensors():
+    settings = """seed = 300888
+        generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}"""
+    events = [format_gain_fault(2504, "1234", 1.15, ramp_ms=1500),
+              '{at_ms = 2559, type = "grid_voltage", value_pu = 1.1, duration_ms = 300}',
+              '{at_ms = 2643, type = "grid_fault", reactance_pu = 1e-6, duration_ms = 200}',
+              '{at_ms = 2664, type = "isolate", target = "u01.c?", from = "u01.s?", duration_ms = 12, '
+              "repeat_count = 3, repeat_interval_ms = 42}"]
+    run_unit(6000, settings, events, 1)
+    assert json.loads(Path("run/report.json").read_text())["metrics"]["max_twin_deviation_pct"] < 3.5
