@@ -429,3 +429,16 @@ def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample(
               '{at_ms = 4647, type = "load_rejection", target = "u01"}',
               make_setpoint(22669, 0.778, "field_current"), make_setpoint(20533, 0, "off")]
     run_unit(40000, "seed = 600169", events)
+
+
+@pytest.mark.parametrize("request_ms", [1080, 1125, 1141])
+def test_voltage_request_at_the_end_of_a_field_current_ramp_passes(request_ms):
+    run_unit(45000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(600, 0.7, "field_current"),
+                               make_setpoint(request_ms, 1.0, "voltage")])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/limited-field-reference-survives-mode-change.md")
+def test_limited_field_reference_does_not_survive_a_mode_change():
+    events = [make_setpoint(100, 2.6, "field_current"), make_setpoint(13000, 1.0, "voltage"),
+              make_setpoint(14000, 1.8, "field_current")]
+    assert "Verdict: outside" in run_unit(21000, "", events, 1)

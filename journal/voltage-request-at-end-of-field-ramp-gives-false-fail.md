@@ -1,0 +1,17 @@
+# A voltage request at the end of a field-current ramp gave a false fail
+
+Found by a model that tested the latest fixes of the control loop.
+
+**Symptom.** With the breaker open and no fault, `off` at 100 ms, `field_current` 0.7 at 600 ms and `voltage` 1.0 at 1,114 to 1,141 ms
+gave `out_of_band`. The [5 ms filter](field-current-request-in-de-excitation-fails-twin.md) had widened an older window fivefold.
+
+**Cause.** The regulator's field-current ramp starts from its own filtered measurement, and arrived 30 ms before the envelope's.
+The regulator then took the transfer ramp, while the envelope still required the faster soft start.
+
+**Fix.** Above the flashing level, a change of mode takes the slower rate once the envelope's field-current ramp is within the band
+of field-current control, 0.05 pu, of its setpoint. The regulator is unchanged.
+
+**Cost.** A regulator that ends its soft start up to 0.05 pu of field current too early passes.
+
+**Tests.** `test_voltage_request_at_the_end_of_a_field_current_ramp_passes` in `tests/system/test_voltage_verdicts.py`.
+`Voltage.RequiresTheSoftStartRampUntilTheFieldCurrentRampIsWithinItsBand` checks the bound.
