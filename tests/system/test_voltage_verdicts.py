@@ -442,3 +442,16 @@ def test_limited_field_reference_does_not_survive_a_mode_change():
     events = [make_setpoint(100, 2.6, "field_current"), make_setpoint(13000, 1.0, "voltage"),
               make_setpoint(14000, 1.8, "field_current")]
     assert "Verdict: outside" in run_unit(21000, "", events, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/slow-soft-start-at-end-of-field-ramp-gives-false-fail.md")
+def test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes():
+    run_unit(25000, UNLOADED + "regulator = {transfer_ramp_pu_s = 1, soft_start_ramp_pu_s = 0.02}",
+             [make_setpoint(100, 0, "off"), make_setpoint(600, 0.6, "field_current"),
+              make_setpoint(1070, 1.0, "voltage")])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/fast-transfer-into-setpoint-range-gives-false-fail.md")
+def test_fast_transfer_into_the_setpoint_range_is_outside():
+    events = [make_setpoint(100, 0.6, "field_current"), make_setpoint(5595, -0.4, "reactive_power")]
+    assert "Verdict: outside" in run_unit(10000, "regulator.transfer_ramp_pu_s = 0.2", events, 1)
