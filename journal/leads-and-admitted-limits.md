@@ -258,8 +258,8 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | The console stays on an isolated gateway | fixed | console-stays-on-isolated-gateway.md |
 | Slow sensors, bridges and controllers in `peerex status` and the console | fixed | Their values were marked stale, but their late alarms were not: slow-sensors-hide-alarms.md. |
 | Triggers every 12 ms on 8 units for 65 s give `stalled` | open | The verdict is right. By reading, the cause is one transfer for each lost record, not the upload rate: `sustained-triggers-delay-record-outcomes.md`. |
-| With retention, expired lost rows return after both archives are wiped | open | Seen twice, once after a restore over the directory; three plain wipes did not show it. The records are gone either way. |
-| Slow sensors that are also cut off from their controllers, or whose clocks lead by their delay, hide `breaker_open` for that delay | open | Seen once each; the unit was not marked stale. |
+| With retention, expired lost rows return after both archives are wiped | open | Reproduced for the rows of a restore over the directory, with an expected-failure test; the one case on five hosts was not: `expired-lost-records-return.md`. |
+| Slow sensors that are also cut off from their controllers, or whose clocks lead by their delay, hide `breaker_open` for that delay | open | Both reproduced, with expected-failure tests: `slow-sensors-with-second-fault-hide-trip.md`. |
 | An id that is evicted, bound again by an unanswered attempt and then lost early is not reported | open | By reading; it needs a loss that no recorded fault explains, which no trial produced. |
 | `may_be_lost` gets a reversed interval if every proof follows the attempt | open | Not reproduced in 496 schedules. |
 | Retention does not delete record files that a restore has left out of the index | not tried | They are listed as lost and only take space. |

@@ -246,6 +246,18 @@ def test_log_of_an_erased_gateway_is_stale_until_it_has_copied_its_peer():
         assert first_row in plant.fetch_json("alarms")["log"]
 
 
+# Not strict: the alarm has arrived if the host delays the last request by 1.7 s.
+@pytest.mark.xfail(strict=False, reason="journal/slow-sensors-with-second-fault-hide-trip.md")
+@pytest.mark.parametrize("fault_type, parameter", [("isolate", "from=u01.c*"), ("clock_error", "offset_us=2000000")])
+def test_trip_is_alarmed_or_stale_while_slow_sensors_have_a_second_fault(fault_type, parameter):
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("slow", "u01.s*", "delay_us=2000000")
+        plant.wait_for_time(plant.inject_fault(fault_type, "u01.s*", parameter) + 4000)
+        plant.wait_for_time(plant.inject_fault("load_rejection", "u01") + 300)
+        alarms = plant.fetch_json("alarms")
+        assert alarms["active_stale"] or "breaker_open" in [row["alarm"] for row in alarms["active"]]
+
+
 @pytest.mark.parametrize("target, is_unit_stale", [("u01.s*", True), ("u01.s1", False), ("u01.b1", False)])
 def test_alarms_are_stale_while_those_of_a_slow_node_arrive_late(target, is_unit_stale):
     with start_plant(*SMALL_PLANT) as plant:

@@ -537,3 +537,25 @@ def test_hung_index_does_not_block_the_list_of_the_other_archive():
         index_path.unlink()
         os.mkfifo(index_path)
         assert json.load(OPENER.open(plant.get_url("records"), timeout=12))["records"]
+
+
+@pytest.mark.parametrize("is_restored", [
+    False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="journal/expired-lost-records-return.md"))])
+def test_expired_records_stay_unlisted_after_both_archives_are_wiped(is_restored):
+    arguments = [*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=2", "--speed", 10]
+    for run_index, trigger_count in enumerate([1, 1, 2]):
+        with start_plant(*arguments) as plant:
+            for _ in range(trigger_count):
+                plant.wait_for_time(plant.inject_fault("trigger_record", "u01") + 800)
+            retained_names = [record["name"] for record in list_records(plant)]
+            plant.run_command("down")
+        if run_index == 0:
+            subprocess.run(["tar", "-cf", "backup.tar", "plant"], check=True)
+        elif run_index == 1 and is_restored:
+            subprocess.run(["tar", "-xf", "backup.tar"], check=True)
+    assert len(retained_names) == 12
+    for archive in ["archive1", "archive2"]:
+        shutil.rmtree(Path("plant/nodes", archive))
+    with start_plant(*arguments) as plant:
+        plant.wait_for_time(2000)
+        assert [record["name"] for record in list_records(plant)] == retained_names
