@@ -27,14 +27,17 @@ IntervalSet find_firing_cycles(const UnitEvidence& evidence, const IntervalSet& 
   return cycles;
 }
 
-/// Returns the times to rejoin after the steps of a bridge's clock by at least a cycle.
+/// Returns the times to rejoin after the steps of a bridge's clock by at least a quarter of a cycle.
 IntervalSet find_clock_step_recoveries(const UnitEvidence& evidence, NodeId bridge) {
   IntervalSet recoveries;
   for (const auto& [event, interval] : evidence.station.faults.get_node(bridge).spans) {
-    if (event->type != EventType::kClockError || std::abs(event->offset_us) < to_us(evidence.cycle_ns)) continue;
+    const double offset_cycles = std::abs(event->offset_us) / to_us(evidence.cycle_ns);
+    if (event->type != EventType::kClockError || offset_cycles < 0.25) continue;
+    // A part of a cycle moves the latch past a command, but puts no command out of order.
+    const Cycle end_cycle_count = offset_cycles < 1 ? kResumeCycleCount : kStartUpCycleCount;
     recoveries.add({interval.start_ns, interval.start_ns + kResumeCycleCount * evidence.cycle_ns});
     if (interval.end_ns < evidence.station.window.end_ns)
-      recoveries.add({interval.end_ns, interval.end_ns + kStartUpCycleCount * evidence.cycle_ns});
+      recoveries.add({interval.end_ns, interval.end_ns + end_cycle_count * evidence.cycle_ns});
   }
   return recoveries;
 }

@@ -122,7 +122,8 @@ class DeadlineChecker {
     // Beyond the premise, no healthy pair may be left to show that the network is too slow.
     if (evidence_.beyond_premise.contains(time_ns)) return false;
     if (!pair.fault_delays) pair.fault_delays.emplace(station_, failure.sender, failure.receiver);
-    if (pair.fault_delays->find_min_latency_us(time_ns) > to_us(deadline_ns_)) return false;
+    const double path_us = pair.fault_delays->find_min_latency_us(time_ns);
+    if (path_us > to_us(deadline_ns_) && to_us(failure.latency_ns) >= path_us) return false;
     const FaultDelay delay = pair.fault_delays->find_delay(time_ns);
     const double excess_us = to_us(failure.latency_ns - deadline_ns_) - delay.shift_us;
     return excess_us <= 0 ||

@@ -35,8 +35,7 @@ FaultDelayCursor::FaultDelayCursor(const StationEvidence& station, NodeId sender
       latency_us += to_us(device.delay_ns) + kMinFrameBits / device.rate_mbit_s;
     }
     min_latencies_us_[lan] = latency_us;
-    outages_[lan] =
-        station.faults.find_lan_outages(static_cast<LanId>(lan), sender, receiver, std::nextafter(1.0, 0.0));
+    outages_[lan] = station.faults.find_lan_outages(static_cast<LanId>(lan), sender, receiver);
   }
 }
 
@@ -45,8 +44,8 @@ double FaultDelayCursor::find_min_latency_us(TimeNs publish_ns) const {
   for (std::size_t lan = 0; lan < kLanCount; ++lan) {
     if (!outages_[lan].contains(publish_ns)) latency_us = std::min(latency_us, min_latencies_us_[lan]);
   }
-  // A frame can still pass at the edge of an outage.
-  return std::isinf(latency_us) ? std::ranges::min(min_latencies_us_) : latency_us;
+  // If both LANs lose frames, some arrive only on the slower.
+  return std::isinf(latency_us) ? std::ranges::max(min_latencies_us_) : latency_us;
 }
 
 FaultDelay FaultDelayCursor::find_delay(TimeNs publish_ns) {

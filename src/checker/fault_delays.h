@@ -24,7 +24,7 @@ class FaultDelayCursor {
 
   /// Requires that `publish_ns` does not decrease between calls.
   [[nodiscard]] FaultDelay find_delay(TimeNs publish_ns);
-  /// Of the smallest frame on the faster of the LANs that can carry it, with empty queues and healthy nodes.
+  /// Of the smallest frame on the faster of the LANs that lose none, with empty queues and healthy nodes.
   [[nodiscard]] double find_min_latency_us(TimeNs publish_ns) const;
 
  private:

@@ -253,13 +253,17 @@ class VoltageChecker {
       if ((is_below ? kLimits[index].holds_below : kLimits[index].holds_above) && limits_[index].contains(time_ns))
         return index;
     }
-    // Beyond the under-excitation limit, the volts_per_hertz limiter overrides the limiter that holds the unit above.
+    // The volts_per_hertz limiter overrides the two limiters that can hold a unit above its setpoint.
     const auto& limiters = evidence_.station.plant.units[evidence_.unit].regulator.limiters;
     const double min_reactive_pu =
         row.voltage_pu * row.voltage_pu *
         std::lerp(limiters.uel_q0_pu, limiters.uel_q1_pu, static_cast<double>(std::abs(row.active_power_pu)));
     constexpr auto kVoltsPerHertzIndex = static_cast<std::size_t>(Limiter::kVoltsPerHertz);
-    if (row.reactive_power_pu <= min_reactive_pu && limits_[kVoltsPerHertzIndex].contains(time_ns))
+    const bool is_stator_overloaded =
+        row.reactive_power_pu < 0 &&
+        std::hypot(row.active_power_pu, row.reactive_power_pu) >= limiters.scl_limit_pu * row.voltage_pu;
+    if ((row.reactive_power_pu <= min_reactive_pu || is_stator_overloaded) &&
+        limits_[kVoltsPerHertzIndex].contains(time_ns))
       return kVoltsPerHertzIndex;
     // A grid event moves the voltage from a reference at the bound as far as from any other reference.
     return sample.setpoint_bound_distance_pu < grid_pu ? std::optional(kSetpointRangeIndex) : std::nullopt;

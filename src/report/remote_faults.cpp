@@ -33,6 +33,16 @@ TimeNs get_last_violation_ns(const Json& unit) {
   return value.is_number() ? from_us(value.get<double>()) : kNever;
 }
 
+/// Leaves out oscillations, which all stations can share through their design.
+TimeNs find_first_excursion_ns(const Json& unit) {
+  TimeNs time_ns = kNever;
+  for (const Json& violation : get_voltage(unit).at("violations")) {
+    if (violation.at("clause").get<std::string>() != kUndampedOscillationClause)
+      time_ns = std::min(time_ns, from_us(violation.at("start_us")));
+  }
+  return time_ns;
+}
+
 /// Returns when faults beyond the premise held a unit of a station other than `own_station` out of its band, and more
 /// than `min_deviation_pct` from its twin at its worst.
 IntervalSet find_remote_causes(std::span<const StationSummary> summaries, const Json& own_station,
@@ -45,8 +55,9 @@ IntervalSet find_remote_causes(std::span<const StationSummary> summaries, const 
           get_twin_deviation_pct(unit) <= min_deviation_pct)
         continue;
       for (const Json& interval : unit.at("beyond_premise")) {
-        causes.add({from_us(interval.at("start_us")), std::min(from_us(interval.at("end_us")) + kControlLossSettlingNs,
-                                                               get_last_violation_ns(unit) + kRemoteLagNs)});
+        causes.add({std::max(from_us(interval.at("start_us")), find_first_excursion_ns(unit) - kRemoteLagNs),
+                    std::min(from_us(interval.at("end_us")) + kControlLossSettlingNs,
+                             get_last_violation_ns(unit) + kRemoteLagNs)});
       }
     }
   }

@@ -211,3 +211,8 @@ def test_stability_test_of_an_island_includes_a_lasting_grid_fault(vamax, expect
 def test_cascade_does_not_pass_a_deviation_from_the_twin(noise_pu, expected_status):
     summary = run_unit(3000, f"plant.station_count = 2\nsensor.noise_rms_pu = {noise_pu}", [], expected_status)
     assert ("has left the twin's" in summary) == bool(expected_status) and "run longer" not in summary
+
+
+@pytest.mark.parametrize("target, offset_us", [("u01.*", 900), ("u01.*", -500), ("u01.b*", 400)])
+def test_clock_step_of_less_than_a_cycle_is_no_loss_of_control(target, offset_us):
+    run_unit(900, "", [f'{{at_ms = 200, type = "clock_error", target = "{target}", offset_us = {offset_us}}}'])

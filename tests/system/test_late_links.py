@@ -23,11 +23,12 @@ def test_link_that_is_late_without_the_fault_fails(node, setting, fault):
     assert read_report("run")["promises"]["deadline"]["verdict"] == "fail"
 
 
-def test_babble_does_not_excuse_a_late_link_on_the_only_working_lan():
-    scenario = write_scenario("""duration_ms = 1000
+@pytest.mark.parametrize("fault", ['type = "link_down"', 'type = "link_noise", loss_ratio = 0.3'])
+def test_babble_does_not_excuse_a_late_link_on_the_only_working_lan(fault):
+    scenario = write_scenario(f"""duration_ms = 1000
         plant.unit_count = 1
         link."u01.s1/a".delay_us = 400
-        event = [{at_ms = 0, target = "u01.s1", type = "babble", rate_mbit_s = 0.05},
-                 {at_ms = 0, target = "u01.s1/b", type = "link_down"}]""")
+        event = [{{at_ms = 0, target = "u01.s1", type = "babble", rate_mbit_s = 0.05}},
+                 {{at_ms = 0, target = "u01.s1/b", {fault}}}]""")
     run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
     assert read_report("run")["promises"]["deadline"]["verdict"] == "fail"

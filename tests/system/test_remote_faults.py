@@ -26,3 +26,9 @@ def test_breach_before_the_remote_faults_still_fails():
 def test_report_of_one_station_does_not_blame_it_for_wrong_outputs_in_others():
     run_unit(4000, CASCADE, [make_remote_fault(500)], 1)
     assert "Verdict: outside" in run_peerex("check", "run/stations/s1", expected_status=1).stdout
+
+
+def test_remote_fault_that_moves_nothing_does_not_extend_a_later_one():
+    settings = "plant.station_count = 2\ngrid.shared_ratio = 0.5\nregulator = {kpr = 150, ta = 0, tr = 0}\n"
+    events = ['{at_ms = 0, type = "crash", target = "s2.u01.s[12]"}', make_remote_fault(4000)]
+    assert "s1   fail" in run_unit(5000, settings + "sensor.noise_rms_pu = 0.004", events, 1)
