@@ -156,8 +156,9 @@ class ReplyChecker {
     const bool has_expired = attempt.reply.reason == ReplyReason::kRequestIdExpired && may_expire(attempt, id, group);
     const bool is_reused =
         has_earlier_use || has_expired || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
+    if (!was_acknowledged && !id.proofs.empty() && !attempt.is_refused() && attempt.reply.version != 0)
+      check_earlier_binding(attempt, *id.proofs.front());
     if (attempt.is_acknowledged()) {
-      if (!was_acknowledged && !id.proofs.empty()) check_earlier_binding(attempt, *id.proofs.front());
       check_acknowledgement(attempt, *first, is_valid);
     } else if (!is_valid || is_reused) {
       return;
@@ -316,14 +317,14 @@ class ReplyChecker {
     }
   }
 
-  /// `proof` showed a binding from before the evidence, although its value differs from that of `acknowledged`.
-  void check_earlier_binding(const RequestAttempt& acknowledged, const RequestAttempt& proof) {
-    if (proof.replied_ns >= acknowledged.sent_ns || is_version_older(acknowledged.reply.version, proof.sent_ns) ||
-        !is_id_lost(proof, acknowledged))
+  /// `proof` showed a binding from before the evidence, although its value differs from that of `retry`.
+  void check_earlier_binding(const RequestAttempt& retry, const RequestAttempt& proof) {
+    if (proof.replied_ns >= retry.sent_ns || is_version_older(retry.reply.version, proof.sent_ns) ||
+        !is_id_lost(proof, retry))
       return;
-    log_.add_breach({kSetpointErased, acknowledged.gateway, {acknowledged.sent_ns, acknowledged.replied_ns}, true},
-                    "gave version {} to a retry of request_id {}, which was already bound", acknowledged.reply.version,
-                    acknowledged.request_id);
+    log_.add_breach({kSetpointErased, retry.gateway, {retry.sent_ns, retry.replied_ns}, true},
+                    "gave version {} to a retry of request_id {}, which was already bound", retry.reply.version,
+                    retry.request_id);
   }
 
   void check_acknowledgement(const RequestAttempt& attempt, const RequestAttempt& first, bool is_valid) {

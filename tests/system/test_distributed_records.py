@@ -8,7 +8,10 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
+from threading import Event
 from urllib.parse import urljoin, urlsplit
 
 import pytest
@@ -411,7 +414,8 @@ def test_second_download_does_not_wait_for_a_hung_file_if_the_other_archive_is_l
         assert OPENER.open(urljoin(url, path.name), timeout=TIMEOUT_S).read() == content
 
 
-def test_download_overtakes_abandoned_ones_and_a_half_closed_client_is_still_served(hosts):
+@pytest.mark.parametrize("is_load_continuous", [False, True])
+def test_download_overtakes_abandoned_ones_and_a_half_closed_client_is_still_served(hosts, is_load_continuous):
     # The wait for the hung index would end early if load made host d count as failed.
     hosts.failure_timeout_ms = 10_000
     url, content = hang_record_file(hosts, "d/nodes/archive1")
@@ -424,6 +428,25 @@ def test_download_overtakes_abandoned_ones_and_a_half_closed_client_is_still_ser
         client.sendall(f"GET {urlsplit(url).path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n\r\n".encode())
         client.shutdown(socket.SHUT_WR)
         return client
+
+    def repeat_downloads():
+        while not is_served.is_set():
+            with closing(HTTPConnection(urlsplit(url).netloc, timeout=TIMEOUT_S)) as client:
+                client.request("GET", urlsplit(url).path)
+                request_download().close()
+                assert client.getresponse().read() == content
+            has_load.set()
+
+    if is_load_continuous:
+        has_load, is_served = Event(), Event()
+        with ThreadPoolExecutor() as executor, ExitStack() as cleanup:
+            cleanup.callback(is_served.set)
+            for _ in range(2):
+                executor.submit(repeat_downloads)
+            assert has_load.wait(TIMEOUT_S)
+            with request_download() as half_closed_client:
+                assert half_closed_client.makefile("rb").read().endswith(content)
+        return
 
     with request_download() as half_closed_client:
         for _ in range(50):

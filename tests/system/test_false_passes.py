@@ -182,8 +182,8 @@ def test_request_that_waits_for_slow_disks_at_the_end_is_undecided(faults):
     assert "still in progress" in run_unit(2000, "timing.disk_sync_us = 120000", events + faults, 3)
 
 
-@pytest.mark.parametrize("first_value_pu", [1.0, 1.002])
-def test_id_of_an_earlier_run_that_is_lost_with_the_disks_is_no_eviction(first_value_pu):
+@pytest.mark.parametrize("first_value_pu, is_result_unknown", [(1.0, False), (1.002, False), (1.002, True)])
+def test_id_of_an_earlier_run_that_is_lost_with_the_disks_is_no_eviction(first_value_pu, is_result_unknown):
     def run_events(name, events, *options, **expectations):
         scenario = write_scenario(f"duration_ms = 2200\nplant.unit_count = 1\nevent = [{', '.join(events)}]")
         return run_peerex("run", scenario, "--output", name, *options, **expectations).stdout
@@ -195,6 +195,8 @@ def test_id_of_an_earlier_run_that_is_lost_with_the_disks_is_no_eviction(first_v
                          request.format(800, "shift-43", 1.0)])
     events = [request.format(30, "shift-43", first_value_pu), request.format(100, "newer", 1.004),
               crash.format(300, 12), crash.format(340, 34), request.format(900, "shift-43", 1.0)]
+    if is_result_unknown:
+        events.append('{at_ms = 915, type = "isolate", target = "gateway?", duration_ms = 300}')
     summary = run_events("second", events, "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000",
                          expected_status=1)
     assert "to a retry of request_id shift-43" in summary and "Verdict: outside" in summary

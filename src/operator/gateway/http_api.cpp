@@ -104,6 +104,12 @@ Awaitable<std::shared_ptr<void>> acquire_record_copy_lock(const HttpCall& call) 
              !other_call.connection.is_shut_down();
     };
     if (is_shut_down && was_last_owner_shut_down && std::ranges::any_of(waiters, has_priority)) continue;
+    // A skipped request has lost its position in the mutex's queue, so `waiters` gives the order among these.
+    const auto oldest = std::ranges::find_if(waiters, [&](const auto& other) {
+      const HttpCall& other_call = **other.lock();
+      return &other_call.front_end == &call.front_end && other_call.connection.is_shut_down();
+    });
+    if (is_shut_down && oldest != waiters.end() && oldest->lock() != waiter) continue;
     was_last_owner_shut_down = is_shut_down;
     co_return lock;
   }
