@@ -263,3 +263,7 @@ and B1 to B58. Those lists are not in this repository. This table gives each one
 | An id that is evicted, bound again by an unanswered attempt and then lost early is not reported | open | By reading; it needs a loss that no recorded fault explains, which no trial produced. |
 | `may_be_lost` gets a reversed interval if every proof follows the attempt | open | Not reproduced in 496 schedules. |
 | Retention does not delete record files that a restore has left out of the index | not tried | They are listed as lost and only take space. |
+| A step of only the bridges' clocks by −900 µs gives `outside` | no bug | The verdict comes from recorded holds of all bridges. |
+| A remote fault within 1 s after the start of a station's own oscillation makes it `outside` | limit | The merged report has only the stations' summaries. The run is still a breach. |
+| `over_excitation` overrides a lower limiter above the setpoint | no bug | By reading: a unit that needs a lower limiter is far below its field-current limit, unless the limits contradict each other. |
+| An index that is full at the end excuses earlier stalls of records that it lacks | open | By reading only; it needs 262,144 records. |

@@ -1,4 +1,4 @@
-# A slow soft start at the end of a field-current ramp gives a false fail (open)
+# A slow soft start at the end of a field-current ramp gave a false fail
 
 Found by the model that fixed [the opposite case](voltage-request-at-end-of-field-ramp-gives-false-fail.md).
 
@@ -8,6 +8,6 @@ and `voltage` 1.0 at 1,060 to 1,080 ms give `fail`, 0.015% from the twin. The pr
 **Cause, from reading.** The regulator's ramp starts from a [filtered measurement](field-current-request-in-de-excitation-fails-twin.md) and arrives
 after the envelope's. It keeps the soft start, while the envelope already requires the transfer ramp, which is the faster one here.
 
-**Not fixed; no fix was tried.** The envelope would have to keep the slower rate for a bounded time after its own ramp has arrived.
+**Fix.** The filter was removed. The window of a few milliseconds that noise causes remains, as in the opposite case.
 
-**Test.** `test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes` in `tests/system/test_voltage_verdicts.py`, expected to fail.
+**Test.** `test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes`.

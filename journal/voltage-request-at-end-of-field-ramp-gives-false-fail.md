@@ -8,10 +8,8 @@ gave `out_of_band`. The [5 ms filter](field-current-request-in-de-excitation-fai
 **Cause.** The regulator's field-current ramp starts from its own filtered measurement, and arrived 30 ms before the envelope's.
 The regulator then took the transfer ramp, while the envelope still required the faster soft start.
 
-**Fix.** Above the flashing level, a change of mode takes the slower rate once the envelope's field-current ramp is within the band
-of field-current control, 0.05 pu, of its setpoint. The regulator is unchanged.
+**Failed attempt.** Taking the slower rate in the ramp's last 0.05 pu caused [another false fail](lower-setpoint-after-soft-start-gives-false-fail.md).
 
-**Cost.** A regulator that ends its soft start up to 0.05 pu of field current too early passes.
+**Fix, in part.** The filter was removed. The older window of about 6 ms, which noise causes, is open.
 
-**Tests.** `test_voltage_request_at_the_end_of_a_field_current_ramp_passes` in `tests/system/test_voltage_verdicts.py`.
-`Voltage.RequiresTheSoftStartRampUntilTheFieldCurrentRampIsWithinItsBand` checks the bound.
+**Test.** `test_voltage_request_at_the_end_of_a_field_current_ramp_passes`, whose last case is expected to fail.

@@ -30,14 +30,19 @@ IntervalSet find_firing_cycles(const UnitEvidence& evidence, const IntervalSet& 
 /// Returns the times to rejoin after the steps of a bridge's clock by at least a quarter of a cycle.
 IntervalSet find_clock_step_recoveries(const UnitEvidence& evidence, NodeId bridge) {
   IntervalSet recoveries;
+  const auto add_step = [&](TimeNs time_ns, double step_us, Cycle cycle_count) {
+    const double step_cycles = std::abs(step_us) / to_us(evidence.cycle_ns);
+    // A part of a cycle only moves the latches past one sample and one command.
+    if (step_cycles >= 0.25)
+      recoveries.add({time_ns, time_ns + (step_cycles < 1 ? 2 : cycle_count) * evidence.cycle_ns});
+  };
   for (const auto& [event, interval] : evidence.station.faults.get_node(bridge).spans) {
-    const double offset_cycles = std::abs(event->offset_us) / to_us(evidence.cycle_ns);
-    if (event->type != EventType::kClockError || offset_cycles < 0.25) continue;
-    // A part of a cycle moves the latch past a command, but puts no command out of order.
-    const Cycle end_cycle_count = offset_cycles < 1 ? kResumeCycleCount : kStartUpCycleCount;
-    recoveries.add({interval.start_ns, interval.start_ns + kResumeCycleCount * evidence.cycle_ns});
-    if (interval.end_ns < evidence.station.window.end_ns)
-      recoveries.add({interval.end_ns, interval.end_ns + end_cycle_count * evidence.cycle_ns});
+    if (event->type != EventType::kClockError) continue;
+    add_step(interval.start_ns, event->offset_us, kResumeCycleCount);
+    if (interval.end_ns < evidence.station.window.end_ns) {
+      add_step(interval.end_ns, event->offset_us + event->drift_ppm * to_us(interval.get_duration_ns()) / 1e6,
+               kStartUpCycleCount);
+    }
   }
   return recoveries;
 }

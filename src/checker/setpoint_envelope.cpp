@@ -149,15 +149,9 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
 }
 
 void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
-  // The regulator's field-current ramp starts from its own filtered measurement, so it can arrive before this one.
-  const bool is_field_ramp_in_band = previous.mode == ControlMode::kFieldCurrent &&
-                                     config_.get_flashing_ratio(previous) >= 1 &&
-                                     voltage_pu >= config_.flashing_end_pu &&
-                                     std::abs(state_.field_current.ramp_pu - previous.value_pu) <= kFieldCurrentBandPu;
   // Once a soft start has reached a target, the regulator may have ended it, so the slower of the two ramps applies.
-  const bool keeps_soft_start =
-      (is_soft_start_rising() && !is_field_ramp_in_band) ||
-      (state_.sequence == Sequence::kSoftStart && config_.soft_start_ramp_pu_s <= config_.transfer_ramp_pu_s);
+  const bool keeps_soft_start = is_soft_start_rising() || (state_.sequence == Sequence::kSoftStart &&
+                                                           config_.soft_start_ramp_pu_s <= config_.transfer_ramp_pu_s);
   state_.change_width_pu = std::max(state_.change_width_pu, state_.voltage.high_pu - state_.voltage.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
     state_.field_current.restart(state_.tracked_field_current_pu, row.field_current_pu);

@@ -33,8 +33,6 @@ constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
 constexpr double kFieldTrackingTimeS = 1;
-/// The same during de-excitation and field flashing. Unfiltered, one sample's noise would offset the whole next ramp.
-constexpr double kSequenceTrackingTimeS = 0.005;
 /// The field-current loop keeps its gain down to this supply. A lower limit would amplify the noise further.
 constexpr double kMinScheduledSupplyPu = 0.1;
 /// On the grid, the voltage reference tracks at most this fast, so that a transfer does not keep the voltage of a
@@ -286,8 +284,7 @@ RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter 
   command =
       sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
-  state[kFieldReferenceIndex] +=
-      (measurement.field_current_pu - state[kFieldReferenceIndex]) * cycle_s_ / (kSequenceTrackingTimeS + cycle_s_);
+  state[kFieldReferenceIndex] = measurement.field_current_pu;
   state[kRampIndex] = kWholeSoftStartRamp;
   return {command, get_mask(sequence)};
 }

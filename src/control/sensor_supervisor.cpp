@@ -306,7 +306,7 @@ bool SensorSupervisor::has_recovered(const Measurement& reading, const Reference
   if (!std::isnan(references.median_pu)) {
     // No estimate can exclude the remaining sensors if they fail later, so their median is not a sufficient reference.
     const double observed_pu = observer_.get_voltage_pu();
-    if (estimator_.has_independent_supply() && std::isnan(references.estimate_pu) &&
+    if (estimator_.has_independent_supply() && std::isnan(references.estimate_pu) && has_observer_converged() &&
         std::abs(reading.voltage_pu - observed_pu) < std::abs(references.median_pu - observed_pu)) {
       return true;
     }

@@ -270,19 +270,6 @@ TEST(Voltage, ExtendsTheSetpointBoundOnlyByTheGridAllowance) {
   }
 }
 
-TEST(Voltage, RequiresTheSoftStartRampUntilTheFieldCurrentRampIsWithinItsBand) {
-  for (const auto& [field_setpoint_pu, expected] : {std::pair(0.66, "out_of_band fail"), std::pair(0.64, "")}) {
-    SyntheticRun run("regulator = {field_ramp_pu_s = 0.1, soft_start_ramp_pu_s = 10}", {"duration_ms=1500"});
-    apply_setpoint(run, 0, {1, 0, ControlMode::kOff});
-    apply_setpoint(run, 10, {2, field_setpoint_pu, ControlMode::kFieldCurrent});
-    apply_setpoint(run, 20, {3, 1, ControlMode::kVoltage});
-    set_voltage(run, 0, 750, 0.6);
-    set_voltage(run, 750, kEndMs, 0.61);
-    run.edit_rows<MachineObservation>("u01", 0, kEndMs, [](MachineObservation& row) { row.field_current_pu = 0.6F; });
-    EXPECT_EQ(list_voltage_violations(run), expected) << field_setpoint_pu;
-  }
-}
-
 TEST(Voltage, DecaysAfterDeExcitation) {
   SyntheticRun run("generator.tdo_p = 1", {"duration_ms=1700"});
   apply_setpoint(run, 100, {1, 0, ControlMode::kOff});

@@ -17,7 +17,7 @@ from urllib.parse import urljoin, urlsplit
 import pytest
 from background import read_replay_events
 from distributed_plant import SHARES, prepare_hosts, read_runs, remove_directory
-from program import run_peerex, wait_until, write_scenario
+from program import PROGRAM, run_peerex, wait_until, write_scenario
 from running_plant import OPENER
 from test_distributed_host_faults import (TIMEOUT_S, list_states, read_spools, spool_record, stop_plant, wait_for_run,
                                           write_spools)
@@ -465,6 +465,14 @@ def test_second_download_does_not_wait_for_a_hung_index(hosts):
     os.mkfifo(index_path)
     assert OPENER.open(url, timeout=TIMEOUT_S).read() == content
     assert OPENER.open(url, timeout=3).read() == content
+
+
+@pytest.mark.xfail(strict=False, raises=subprocess.TimeoutExpired,
+                   reason="journal/hung-record-file-keeps-host-running-after-down.md")
+def test_hung_record_file_does_not_keep_its_host_running_after_down(hosts):
+    hang_record_file(hosts, "d/nodes/archive1")
+    subprocess.run([PROGRAM, "down", "--directory", "a"], check=False, timeout=TIMEOUT_S)
+    hosts.processes["d"].wait(10)
 
 
 def test_erased_records_keep_their_reason_after_a_takeover(hosts):

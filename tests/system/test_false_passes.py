@@ -218,3 +218,12 @@ def test_cascade_does_not_pass_a_deviation_from_the_twin(noise_pu, expected_stat
 @pytest.mark.parametrize("target, offset_us", [("u01.*", 900), ("u01.*", -500), ("u01.b*", 400)])
 def test_clock_step_of_less_than_a_cycle_is_no_loss_of_control(target, offset_us):
     run_unit(900, "", [f'{{at_ms = 200, type = "clock_error", target = "{target}", offset_us = {offset_us}}}'])
+
+
+def test_correction_of_drifted_clocks_is_no_loss_of_control():
+    run_unit(1500, "", ['{at_ms = 100, type = "clock_error", target = "u01.*", drift_ppm = 1000, duration_ms = 900}'])
+
+
+def test_clock_step_of_less_than_a_cycle_does_not_hide_a_pause_of_all_controllers():
+    run_unit(900, "", ['{at_ms = 200, type = "clock_error", target = "u01.b*", offset_us = 250, duration_ms = 11}',
+                       '{at_ms = 200, type = "pause", target = "u01.c*", duration_ms = 10}'], 1)

@@ -6,7 +6,8 @@ from background import read_report
 from program import run_peerex, write_scenario
 
 
-@pytest.mark.parametrize("voltage_pu, limits", [(1.3, ""), (1.4, "uel_q0_pu = -1, uel_q1_pu = -1, scl_time_s = 3")])
+@pytest.mark.parametrize("voltage_pu, limits", [
+    (1.3, ""), *((1.4, f"uel_q0_pu = -1, uel_q1_pu = -1, scl_time_s = {time_s}") for time_s in (1, 3))])
 def test_grid_overvoltage_beyond_the_under_excitation_limit_is_outside(voltage_pu, limits):
     scenario = write_scenario(f"""duration_ms = 20000
         plant.unit_count = 1

@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 import pytest
-from program import run_peerex
+from program import run_peerex, write_scenario
 from test_voltage_verdicts import run_unit
 
 OBSERVER_RESET_FAULTS = ['type = "crash"', 'type = "isolate", from = "u01.s?"']
@@ -163,3 +163,18 @@ def test_sample_gaps_in_a_short_circuit_do_not_delay_the_exclusion_of_wrong_sens
               "repeat_count = 3, repeat_interval_ms = 42}"]
     run_unit(6000, settings, events, 1)
     assert json.loads(Path("run/report.json").read_text())["metrics"]["max_twin_deviation_pct"] < 3.5
+
+
+def test_observer_that_was_reset_in_a_transient_readmits_no_sensor():
+    scenario = write_scenario("""duration_ms = 6000
+        seed = 278
+        plant.unit_count = 1
+        regulator = {model = "SCRX", cswitch = 1}
+        generator = {model = "GENROU", xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03, \
+                     setpoint_pu = 1.05, active_power_pu = 0.9}
+        event = [{at_ms = 300, type = "sensor_fault", target = "u01.s[123]", mode = "gain", gain = 0.8},
+                 {at_ms = 2500, type = "grid_fault", reactance_pu = 1e-6, duration_ms = 200},
+                 {at_ms = 2723, type = "crash", target = "u01.s?", duration_ms = 30},
+                 {at_ms = 3300, type = "sensor_fault", target = "u01.s[123]", mode = "gain", gain = 0.5}]""")
+    summary = run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1).stdout
+    assert "tripped" not in summary

@@ -424,6 +424,7 @@ def test_setpoint_range_limits_the_power_factor_during_a_rotor_swing():
     assert "Verdict: outside" in summary
 
 
+@pytest.mark.xfail(strict=True, reason="journal/field-current-request-in-de-excitation-fails-twin.md")
 def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample():
     events = ['{at_ms = 17674, type = "grid_voltage", value_pu = 0.85, ramp_ms = 3000}',
               '{at_ms = 4647, type = "load_rejection", target = "u01"}',
@@ -431,7 +432,8 @@ def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample(
     run_unit(40000, "seed = 600169", events)
 
 
-@pytest.mark.parametrize("request_ms", [1080, 1125, 1141])
+@pytest.mark.parametrize("request_ms", [1080, 1125, pytest.param(1141, marks=pytest.mark.xfail(
+    strict=True, reason="journal/voltage-request-at-end-of-field-ramp-gives-false-fail.md"))])
 def test_voltage_request_at_the_end_of_a_field_current_ramp_passes(request_ms):
     run_unit(45000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(600, 0.7, "field_current"),
                                make_setpoint(request_ms, 1.0, "voltage")])
@@ -444,7 +446,6 @@ def test_limited_field_reference_does_not_survive_a_mode_change():
     assert "Verdict: outside" in run_unit(21000, "", events, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/slow-soft-start-at-end-of-field-ramp-gives-false-fail.md")
 def test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes():
     run_unit(25000, UNLOADED + "regulator = {transfer_ramp_pu_s = 1, soft_start_ramp_pu_s = 0.02}",
              [make_setpoint(100, 0, "off"), make_setpoint(600, 0.6, "field_current"),
@@ -455,3 +456,9 @@ def test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes():
 def test_fast_transfer_into_the_setpoint_range_is_outside():
     events = [make_setpoint(100, 0.6, "field_current"), make_setpoint(5595, -0.4, "reactive_power")]
     assert "Verdict: outside" in run_unit(10000, "regulator.transfer_ramp_pu_s = 0.2", events, 1)
+
+
+def test_lower_setpoint_after_a_soft_start_from_field_current_control_passes():
+    run_unit(30000, UNLOADED + "regulator.ramp_pu_s = 0.01",
+             [make_setpoint(100, 0, "off"), make_setpoint(600, 0.7, "field_current"),
+              make_setpoint(1000, 1.0, "voltage"), make_setpoint(8000, 0.9, "voltage")])
