@@ -11,3 +11,14 @@ Commit 27dcea1 alternated three times with release 0.2.0 (e01da04) on an otherwi
 | That on one core | 13.47, 9.98, 10.93 | 10.81, 10.99, 12.51 | Within the ranges |
 
 The hypervisor withheld 8.8 CPU seconds from the first round of 0.2.0. The 8% was not attributed to single fixes; the stability test and the added syncs are candidates.
+
+## The final code
+
+Commit 9209f3d, by the same method on another such machine. Every run passed. A first series was discarded, because a leftover plant was using four cores.
+
+| Case | 0.2.0 | 0.3.0 | Ratio of the medians |
+|---|---|---|---|
+| 724 processes, 32 cores | 5.13, 5.07, 7.43 | 5.19, 5.80, 6.33 | 1.13 |
+| 724 processes, 8 cores | 12.53, 14.91, 14.33 | 14.60, 15.40, 15.21 | 1.06 |
+| `inprocess` | 2.25, 2.28, 2.27 | 2.88, 2.70, 2.78 | 1.22 |
+| That on one core | 10.87, 14.08, 11.16 | 10.72, 13.86, 12.55 | 1.12 |
