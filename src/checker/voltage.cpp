@@ -259,7 +259,10 @@ class VoltageChecker {
         row.voltage_pu * row.voltage_pu *
         std::lerp(limiters.uel_q0_pu, limiters.uel_q1_pu, static_cast<double>(std::abs(row.active_power_pu)));
     constexpr auto kVoltsPerHertzIndex = static_cast<std::size_t>(Limiter::kVoltsPerHertz);
-    if (row.breaker_closed != 0 && row.reactive_power_pu <= std::max(min_reactive_pu, 0.0) &&
+    const bool is_stator_overloaded =
+        row.reactive_power_pu < 0 &&
+        std::hypot(row.active_power_pu, row.reactive_power_pu) >= limiters.scl_limit_pu * row.voltage_pu;
+    if ((row.reactive_power_pu <= min_reactive_pu || is_stator_overloaded) &&
         limits_[kVoltsPerHertzIndex].contains(time_ns))
       return kVoltsPerHertzIndex;
     // A grid event moves the voltage from a reference at the bound as far as from any other reference.

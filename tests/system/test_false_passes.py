@@ -227,3 +227,15 @@ def test_correction_of_drifted_clocks_is_no_loss_of_control():
 def test_clock_step_of_less_than_a_cycle_does_not_hide_a_pause_of_all_controllers():
     run_unit(900, "", ['{at_ms = 200, type = "clock_error", target = "u01.b*", offset_us = 250, duration_ms = 11}',
                        '{at_ms = 200, type = "pause", target = "u01.c*", duration_ms = 10}'], 1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/late-sub-cycle-clock-step-no-longer-passes.md")
+def test_backward_clock_step_late_in_a_cycle_is_no_loss_of_control():
+    run_unit(600, "", ['{at_ms = 200.7, type = "clock_error", target = "u01.*", offset_us = -900, duration_ms = 100}'])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/overridden-clock-drift-hides-loss-of-control.md")
+def test_overridden_clock_drift_does_not_hide_a_pause_of_all_controllers():
+    run_unit(1200, "", ['{at_ms = 100, type = "clock_error", target = "u01.b*", drift_ppm = 4000, duration_ms = 300}',
+                        '{at_ms = 101, type = "clock_error", target = "u01.b*", offset_us = 50, duration_ms = 600}',
+                        '{at_ms = 420, type = "pause", target = "u01.c*", duration_ms = 150}'], 1)

@@ -178,3 +178,12 @@ def test_observer_that_was_reset_in_a_transient_readmits_no_sensor():
                  {at_ms = 3300, type = "sensor_fault", target = "u01.s[123]", mode = "gain", gain = 0.5}]""")
     summary = run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1).stdout
     assert "tripped" not in summary
+
+
+@pytest.mark.xfail(strict=True, reason="journal/sample-gap-keeps-repaired-sensors-excluded-and-unit-trips.md")
+def test_sample_gap_does_not_keep_repaired_sensors_excluded():
+    fault = '{{at_ms = {}, type = "sensor_fault", target = "u01.s[{}]", mode = "gain", {}}}'
+    events = [fault.format(200, 123, "gain = 0.8, duration_ms = 2300"),
+              fault.format(2000, 45, "gain = 0.5, ramp_ms = 1500"),
+              '{at_ms = 2300, type = "crash", target = "u01.s?", duration_ms = 30}']
+    assert "tripped" not in run_unit(7000, 'regulator.model = "SEXS"', events, 1)
