@@ -162,7 +162,7 @@ def test_rack_host_recomputes_the_run_of_a_lost_simulator_host(fault):
     assert "Verdict: pass" in outputs.pop(adopter)
     assert f"Its verdict is on host {adopter}" in outputs.popitem()[1]
     assert_run_is_recomputed(adopter, "scenario.toml")
-    assert Path(adopter, "recovery/interrupted-s1-1/nodes/u01.c1/setpoint.store").exists()
+    assert Path(adopter, f"recovery/interrupted-s1-1/nodes/u01.c{adopter[-1]}/setpoint.store").exists()
 
 
 @pytest.mark.parametrize("killed_hosts", [["control"], list(THREE_HOSTS)])
