@@ -25,6 +25,12 @@ class FluxObserver {
   /// Returns whether `voltage_pu` is much nearer to the estimate than `other_pu`, even allowing for its uncertainty.
   [[nodiscard]] bool is_better_voltage(double voltage_pu, double other_pu) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(field_flux_pu_, direct_damper_flux_pu_, quadrature_flux_pu_, quadrature_damper_flux_pu_, voltage_pu_,
+            residual_pu_, voltage_residual_pu_, spread_error_pu_, uncertainty_pu_, was_breaker_closed_);
+  }
+
  private:
   /// The trapezoidal rule keeps a time constant below the cycle time stable.
   [[nodiscard]] double get_gain(double time_constant_s) const { return cycle_s_ / (time_constant_s + cycle_s_ / 2); }

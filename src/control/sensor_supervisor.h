@@ -30,6 +30,13 @@ class SensorSupervisor {
     return get_excluded_mask() | outvoted_mask_ | intermittent_mask_;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(frozen_mask_, implausible_mask_, outvoted_mask_, intermittent_mask_, has_progress_, has_probation_,
+            has_steady_start_, adopted_probation_, observer_time_s_, observer_age_s_, last_field_current_pu_,
+            steady_field_current_pu_, transient_age_s_, last_estimate_pu_, estimate_age_s_, states_, observer_);
+  }
+
  private:
   struct SensorState {
     /// The readings at the last change of the voltage.

@@ -15,6 +15,11 @@ class RegulationAlarms {
   /// keeps its limiter alarms. Without samples it keeps that alarm too.
   void update_alarms(const ControllerObservation& observation, const Measurement& measurement, NodeCore& core);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(setpoint_pu_, deviation_cycles_, limiter_mask_, is_in_sequence_, is_out_of_band_);
+  }
+
  private:
   [[nodiscard]] bool is_out_of_band(const Measurement& measurement);
 
