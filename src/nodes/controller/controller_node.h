@@ -17,6 +17,12 @@ class ControllerNode final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
   [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(has_early_state_, reported_version_, setpoint_age_ns_, alarms_, sensors_, store_, replica_, server_,
+            triggers_, core_, early_states_);
+  }
+
  private:
   struct ReceivedStates {
     ReceivedStates() { cycles.fill(kNoCycle); }

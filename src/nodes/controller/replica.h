@@ -96,6 +96,14 @@ class Replica {
   /// See SetpointReply::witnessed_version.
   [[nodiscard]] std::uint64_t get_witnessed_version() const { return witness_run_.version; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(silent_cycle_count_, unconfirmed_cycle_count_, unheard_cycle_count_, unshared_cycle_count_,
+            is_setpoint_required_, absent_peer_mask_, was_target_heard_, may_lack_setpoint_, is_write_gap_,
+            recent_versions_, version_change_cycle_, cycle_, committed_version_, first_new_version_, witness_run_,
+            state_, *joining_);
+  }
+
  private:
   /// The consecutive witnesses since this controller began to drive.
   struct WitnessRun {
@@ -123,6 +131,13 @@ class Replica {
     Cycle last_setpoint_witness_cycle = kNoCycle;
     std::optional<Setpoint> newest_target;
     OperatingPointFilter operating_point;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(first_witness_cycle, last_silent_bridge_cycle, must_complete, start_count, last_start_cycle,
+              last_driving_state_cycle, last_old_state_cycle, first_quorum_cycle, first_setpoint_witness_cycle,
+              last_setpoint_witness_cycle, newest_target, operating_point);
+    }
   };
 
   /// With previous_measurement, the inputs of the latest shadow computation.
@@ -143,6 +158,11 @@ class Replica {
     std::uint64_t previous_version = 0;
     /// The result of that computation, if there was one.
     std::optional<StepResult> previous_result;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(match_count, setpoint, initial_state, follows_one_peer, previous_version, previous_result);
+    }
   };
 
   /// What a driving controller does not touch.
@@ -153,6 +173,11 @@ class Replica {
     /// The first cycle after the latest boot, pause or clock step.
     Cycle resume_cycle = kNoCycle;
     std::optional<Measurement> previous_measurement;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(silent_round, shadow, previewed_version, resume_cycle, previous_measurement);
+    }
   };
 
   /// Requires a higher version. `is_new`: it was assigned after this controller's start or rejoin, unlike a retry's.

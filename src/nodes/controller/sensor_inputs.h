@@ -36,6 +36,12 @@ class SensorInputs {
   /// this changes the request in `input`: that peer may not hear the joiner, or may have no budget.
   void ask_next_peer(ReplicaInput& input, const SelectedMeasurement& selected);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_voltage_lost_, rejected_mask_, sharing_refill_cycle_, requests_, own_request_, last_unbudgeted_cycle_,
+            suspension_cycle_, has_budget_, reference_mask_, fired_command_, samples_, supervisor_);
+  }
+
  private:
   /// Consecutive cycles in which this joiner asked one peer to leave sensors out.
   struct OwnRequest {
