@@ -17,6 +17,11 @@ class BindingAcceptor {
   /// Returns nullopt while the epoch is not synced. Leaves is_caught_up false.
   [[nodiscard]] std::optional<BindingVote> get_vote(std::uint64_t request_key, std::uint64_t gateway_incarnation) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(minimum_ballot_, highest_ballot_, promises_);
+  }
+
  private:
   struct Promise {
     std::uint64_t request_key = 0;

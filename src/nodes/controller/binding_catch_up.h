@@ -34,6 +34,11 @@ class BindingCatchUp {
   /// Returns the answer to a peer's query, if it asks for one.
   [[nodiscard]] std::optional<Page> answer_query(const BindingTransfer& query);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_finished_, phase_, cycle_count_, epoch_, sources_);
+  }
+
  private:
   static constexpr int kRangeCount = BindingTransfer::kKeyRangeCount;
 
@@ -46,6 +51,11 @@ class BindingCatchUp {
     bool was_caught_up = true;
     bool was_complete = true;
     std::int64_t last_page_cycle = 0;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(next_keys, copied_ranges, has_sent_epoch, was_caught_up, was_complete, last_page_cycle);
+    }
   };
 
   void choose_epoch();

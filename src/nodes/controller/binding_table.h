@@ -40,6 +40,11 @@ class BindingTable {
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
   [[nodiscard]] std::uint64_t get_highest_version() const { return highest_version_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(slots_, first_slots_, next_slots_, digest_, highest_version_, lowest_slot_, eviction_limit_);
+  }
+
  private:
   static constexpr int kBucketBitCount = 10;
   static constexpr Slot kNoSlot = UINT16_MAX;

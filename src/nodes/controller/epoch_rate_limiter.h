@@ -21,6 +21,11 @@ class EpochRateLimiter {
     return is_recent(proposal_cycle_, kMaxPollGapCycles) && is_recent(epoch_cycles_[peer_index], min_interval_cycles_);
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(proposal_cycle_, epoch_cycles_);
+  }
+
  private:
   /// Includes 2 cycles for jitter.
   static constexpr Cycle kMaxPollGapCycles = kMaxPollPeriodCycles + 2;

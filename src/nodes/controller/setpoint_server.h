@@ -17,6 +17,12 @@ class SetpointServer {
   /// Call it in each step, between the replica's begin_cycle() and regulate().
   void serve_frames();
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_recovering_, has_disk_error_, is_store_damaged_, is_setpoint_required_, bindings_->catch_up,
+            bindings_->acceptor, bindings_->epoch_limiter);
+  }
+
  private:
   /// What only a boot or a request touches.
   struct Bindings {

@@ -79,6 +79,13 @@ class SetpointStore {
   /// Returns whether the file was missing, damaged or another plant's or unit's at boot.
   [[nodiscard]] bool was_damaged() const { return was_damaged_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(submitted_count_, completed_count_, unsynced_record_count_, is_header_changed_, has_disk_error_,
+            was_damaged_, header_, is_header_submitted_, must_rename_file_, timed_count_, timed_step_count_,
+            synced_version_, synced_epoch_, *records_);
+  }
+
  private:
   struct Records {
     BindingTable table;
@@ -91,6 +98,12 @@ class SetpointStore {
     /// What the sync barrier waits for: these slots of is_changed, and this many of the first submitted_slots.
     std::bitset<BindingTable::kCapacity> is_before_barrier;
     std::size_t barrier_write_count = 0;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(table, is_changed, changed_slots, submitted_slots, submitted_header, is_before_barrier,
+              barrier_write_count);
+    }
   };
 
   void change_setpoint(const Setpoint& setpoint);

@@ -50,6 +50,12 @@ struct StoreHeader {
   /// See PeerState.
   std::uint8_t absent_mask = 0;
   std::uint64_t missed_version = 0;
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(identity, generation, epoch, record_count, setpoint, table_state, is_committed, absent_mask,
+            missed_version);
+  }
 };
 
 struct StoreContent {

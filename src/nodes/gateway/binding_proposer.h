@@ -10,6 +10,8 @@ namespace peerex {
 /// It reads no clock, and votes may arrive late, repeatedly or in any order. spec/setpoint.pml checks these rules.
 class BindingProposer {
  public:
+  /// For serialize() to load.
+  BindingProposer() = default;
   /// The gateway's incarnation uses `round` only once for the key.
   BindingProposer(std::uint64_t request_key, std::uint64_t round) : proposal_{request_key, make_ballot(0, round)} {}
 
@@ -34,6 +36,12 @@ class BindingProposer {
   [[nodiscard]] bool is_preempted() const { return is_preempted_; }
   /// Returns whether a controller's epoch has risen since the proposal.
   [[nodiscard]] bool is_epoch_outdated() const { return is_epoch_outdated_; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(proposal_, highest_binding_, chosen_, accepted_ballots_, promised_mask_, complete_mask_, pending_masks_,
+            is_preempted_, is_epoch_outdated_);
+  }
 
  private:
   /// Its ballot has the highest epoch in the votes until propose_binding().

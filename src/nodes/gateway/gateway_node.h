@@ -22,6 +22,11 @@ class GatewayNode final : public Node {
     return queues_[unit].get_committed_setpoint();
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(now_, core_, monitor_, queues_, poll_limiters_, reply_load_, results_);
+  }
+
  private:
   [[nodiscard]] VersionStore& get_version_store() { return monitor_.get_version_tracker().get_store(); }
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);

@@ -37,6 +37,11 @@ class PollRateLimiter {
     return true;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(period_cycles_, min_period_cycles_, last_poll_number_, answered_poll_number_);
+  }
+
  private:
   std::int64_t max_idle_delay_cycles_;
   std::int64_t period_cycles_ = 1;

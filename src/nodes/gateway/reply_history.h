@@ -30,6 +30,11 @@ class ReplyHistory {
   /// Returns whether `version` or a higher one is durable, and no controller can be driving with a lower one.
   [[nodiscard]] bool is_committed(std::uint64_t version, std::int64_t first_poll_number) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(votes_);
+  }
+
  private:
   struct Vote {
     Cycle cycle = kNoCycle;

@@ -18,6 +18,11 @@ class ReplyLoad {
   /// Returns the shortest polling period whose replies fit every link from `unit`, on either LAN.
   [[nodiscard]] std::int64_t get_min_period_cycles(UnitId unit) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(links_, units_);
+  }
+
  private:
   struct Link {
     double capacity_bytes_per_cycle = 0;
@@ -28,6 +33,11 @@ class ReplyLoad {
     /// Into links_, once for each controller whose replies cross the link.
     std::vector<std::size_t> link_indices;
     int reply_bytes = 0;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(link_indices, reply_bytes);
+    }
   };
 
   void set_reply_bytes(UnitId unit, int reply_bytes);

@@ -43,6 +43,12 @@ class RequestQueue {
   /// The setpoint that the latest AttemptKind::kRead has found committed; of concurrent reads, the newest.
   [[nodiscard]] const Setpoint& get_committed_setpoint() const { return committed_setpoint_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(last_version_, last_round_, committed_setpoint_, committed_time_, eviction_limit_, attempts_, rounds_,
+            replies_);
+  }
+
  private:
   enum class Phase : std::uint8_t { kQueued, kReading, kBinding, kWriting };
 
@@ -79,6 +85,11 @@ class RequestQueue {
     std::int64_t retry_time = kNever;
 
     [[nodiscard]] std::uint64_t get_request_key() const { return proposer.get_proposal().request_key; }
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(proposer, retry_time);
+    }
   };
 
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);

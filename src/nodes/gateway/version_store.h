@@ -23,6 +23,11 @@ class VersionStore {
   /// Returns whether the last write that ended has failed, or the pending one is overdue.
   [[nodiscard]] bool has_disk_error() const { return has_disk_error_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(slots_, is_changed_, has_submitted_write_, has_disk_error_, next_write_time_, last_write_time_);
+  }
+
  private:
   static constexpr std::uint32_t kFormatVersion = 1;
 

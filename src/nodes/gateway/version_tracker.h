@@ -51,6 +51,12 @@ class VersionTracker {
   /// Returns whether a controller of `unit` can have taken an overdue write after it published `status`.
   [[nodiscard]] bool is_superseded(UnitId unit, const NodeStatus& status) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_confirming_, now_, next_send_time_, sent_frame_count_, peer_incarnation_, peer_frame_count_,
+            last_arrival_time_, missed_write_end_time_, units_, store_, unsent_units_, recent_writes_);
+  }
+
  private:
   struct UnitVersions {
     std::uint64_t reported_version = 0;
@@ -67,6 +73,12 @@ class VersionTracker {
     std::array<std::optional<std::int64_t>, kControllersPerUnit> unanswered_poll_times;
     /// The controllers of request_poll().
     unsigned requested_poll_mask = 0;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(reported_version, own_write, due_write, needs_confirmation, confirmation_end_time, status_end_time,
+              unanswered_poll_times, requested_poll_mask);
+    }
   };
 
   /// Returns whether every frame of notices that is due has arrived.
