@@ -1,1 +1,1 @@
-peerex_add_module(core LIBRARIES fmt::fmt tl::expected PkgConfig::isal Threads::Threads)
+peerex_add_module(core LIBRARIES cereal::cereal fmt::fmt tl::expected PkgConfig::isal Threads::Threads)

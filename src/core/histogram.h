@@ -19,6 +19,11 @@ class DurationHistogram {
   /// Returns an upper bound of the quantile that is at most 3.2% too high, or 0 if the histogram is empty.
   [[nodiscard]] TimeNs get_quantile(double fraction) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(count_, maximum_ns_, buckets_);
+  }
+
  private:
   static constexpr int kMantissaBits = 5;
 

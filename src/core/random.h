@@ -36,6 +36,11 @@ class Random {
     return minimum + static_cast<std::int64_t>(draw_bits() % static_cast<std::uint64_t>(maximum - minimum + 1));
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(state_);
+  }
+
  private:
   std::uint64_t state_;
 };
