@@ -1,0 +1,1 @@
+peerex_add_tests(checkpoint peerex_checkpoint)
