@@ -17,6 +17,11 @@ class CurrentSharing {
   /// Advances by one cycle and returns Firing::trim. `command` + trim stays within [vrmin, vrmax].
   [[nodiscard]] float update_trim(const BridgeReading& reading, double command);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(trim_);
+  }
+
  private:
   double gain_;
   double max_trim_per_pu_;

@@ -16,6 +16,11 @@ class OperatingPointFilter {
   /// any. A small grid event hardly moves the active power, but the reactive power shows it.
   [[nodiscard]] Measurement smooth_measurement(Measurement newest) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    for (Mean& mean : means_) archive(mean.value_pu, mean.sample_count);
+  }
+
  private:
   struct Mean {
     double Measurement::*quantity;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/prefetch.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -341,5 +342,25 @@ StepIndex Discovery::run_timers() {
   }
   return due_step;
 }
+
+template <typename Archive>
+void Discovery::serialize(Archive& archive) {
+  archive(superseded_incarnation_, down_lans_, missing_node_counts_, probe_senders_, probe_sender_bits_,
+          relayed_observers_, repeat_end_step_, silent_step_count_, listening_steps_);
+  archive.transfer_fixed(records_, missing_lans_, queried_incarnations_);
+  const auto is_neighbour = [&](NodeId node) { return neighbours_.get_index(node) < groups_[0].end_index; };
+  archive.require(
+      std::ranges::all_of(probe_senders_, is_neighbour) && std::ranges::all_of(relayed_observers_, is_neighbour),
+      "the sender of a probe is no neighbour");
+  for (Group& group : groups_) {
+    archive(group.join_step, group.join_lans, group.multicast_steps, group.reply_step, group.reply_lans,
+            group.reply_queue, group.repair_step, group.repair_interval_cycles, group.repair_index);
+    const auto is_member = [&](std::size_t index) { return index >= group.begin_index && index < group.end_index; };
+    archive.require(is_member(group.repair_index) && std::ranges::all_of(group.reply_queue, is_member),
+                    "a discovery index is outside its group");
+    archive.require((down_lans_ | group.join_lans | group.reply_lans) <= kBothLans, "a LAN mask is out of range");
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(Discovery);
 
 }  // namespace peerex

@@ -63,6 +63,9 @@ class Discovery {
 
   [[nodiscard]] std::array<std::uint16_t, kLanCount> get_missing_node_counts() const { return missing_node_counts_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   static constexpr int kMaxUnicastsPerStep = 4;
 

@@ -99,6 +99,11 @@ class CachingReader {
                : nullptr;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(entries_);
+  }
+
  private:
   static constexpr Qos kQos = get_topic_spec(Message::kTopic).qos;
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "config/path_delay.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -309,5 +310,15 @@ void LivelinessMonitor::set_down_paths(std::size_t index, LanMask down_paths) {
                            .lan = lan});
   }
 }
+
+template <typename Archive>
+void LivelinessMonitor::serialize(Archive& archive) {
+  archive(restoration_step_, mass_restoration_step_, age_limit_step_, silent_lans_, is_isolated_, irregular_step_,
+          node_restoration_step_, restored_node_count_, previous_restoration_step_, series_first_step_,
+          series_last_step_, reference_cursor_, unanswered_references_);
+  archive.transfer_fixed(probe_counts_, restoration_steps_);
+  archive.require(unanswered_references_.size() <= probing_cycles_, "too many references are unanswered");
+}
+PEEREX_INSTANTIATE_SERIALIZE(LivelinessMonitor);
 
 }  // namespace peerex

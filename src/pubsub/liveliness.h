@@ -27,6 +27,9 @@ class LivelinessMonitor {
   /// The LANs on which the last check_leases() found the path of every supervised neighbour expired.
   [[nodiscard]] LanMask get_silent_lans() const { return silent_lans_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// A node with a control lease sends in every cycle, so it does not depend on a probe's round trip.
   static constexpr int kMinProbingCycles = 8;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <tuple>
+#include "core/state_archive.h"
 
 namespace peerex {
 
@@ -74,8 +75,7 @@ void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnat
   NeighbourActivity& activity = activities_[index];
   activity.incarnation = incarnation;
   activity.primary_window = {};
-  activity.primary_topic =
-      neighbour.matched_topics == 0 ? kNoTopic : static_cast<Topic>(std::countr_zero(neighbour.matched_topics));
+  activity.primary_topic = neighbour.get_primary_topic();
   const UnmatchedFrame& delivered = unmatched_frames_[index];
   if (delivered.incarnation == incarnation && neighbour.matched_topics == neighbour.provisioned_topics)
     std::ignore = activity.primary_window.accept_sequence(delivered.sequence);
@@ -83,5 +83,26 @@ void NeighbourTable::match_incarnation(std::size_t index, std::uint64_t incarnat
     if (SequenceWindow* window = find_secondary_window(index, static_cast<Topic>(topic_index))) *window = {};
   }
 }
+
+template <typename Archive>
+void NeighbourTable::serialize(Archive& archive) {
+  for (std::size_t index = 0; index < neighbours_.size(); ++index) {
+    Neighbour& neighbour = neighbours_[index];
+    NeighbourActivity& activity = activities_[index];
+    bool is_discovered = neighbour.is_discovered;
+    LanMask down_paths = neighbour.down_paths;
+    archive(neighbour.matched_topics, is_discovered, down_paths, neighbour.liveliness_age_cycles, activity.incarnation,
+            activity.primary_window, activity.assertion, activity.receptions, activity.state);
+    archive.require((neighbour.matched_topics & ~neighbour.provisioned_topics) == 0,
+                    "a matched topic is not provisioned");
+    if constexpr (Archive::kIsLoading) {
+      neighbour.is_discovered = is_discovered;
+      neighbour.down_paths = down_paths;
+      activity.primary_topic = neighbour.get_primary_topic();
+    }
+  }
+  archive.transfer_fixed(windows_, unmatched_frames_);
+}
+PEEREX_INSTANTIATE_SERIALIZE(NeighbourTable);
 
 }  // namespace peerex

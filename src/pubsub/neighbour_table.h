@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <span>
 #include <vector>
@@ -25,6 +26,11 @@ class StepStamp {
 
   void limit_age(StepIndex step) {
     if (get_age_cycles(step) > kMaxAgeCycles) set_step(step - kMaxAgeCycles);
+  }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(low_bits_);
   }
 
  private:
@@ -61,6 +67,9 @@ struct Neighbour {
 
   [[nodiscard]] bool is_supervised() const { return lease_cycles != kInfiniteCycles; }
   [[nodiscard]] bool has_control_lease() const { return lease_cycles <= kControlLeaseCycles; }
+  [[nodiscard]] Topic get_primary_topic() const {
+    return matched_topics == 0 ? kNoTopic : static_cast<Topic>(std::countr_zero(matched_topics));
+  }
 };
 
 /// The neighbours of a unit's node are the nodes of its unit, the gateways and the archives. The neighbours of a
@@ -108,6 +117,9 @@ class NeighbourTable {
 
   /// Starts the streams of a new incarnation on those `compatible_topics` that are provisioned.
   void match_incarnation(std::size_t index, std::uint64_t incarnation, TopicMask compatible_topics);
+
+  template <typename Archive>
+  void serialize(Archive& archive);
 
  private:
   /// The neighbours of a unit's node in the reference plant. Larger tables are on the heap, which costs a TLB miss.

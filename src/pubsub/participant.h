@@ -87,6 +87,13 @@ class Participant {
     return reinterpret_cast<const std::byte*>(&neighbours_) + neighbours_.get_hot_size();
   }
 
+  /// Call it between steps.
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(timer_step_, down_lans_, publisher_, neighbours_, liveliness_step_, discovery_step_, liveliness_,
+            discovery_);
+  }
+
  private:
   void receive_frames(std::span<const ReceivedFrame> frames);
   /// Handles a valid frame that is not on its source's primary stream.

@@ -4,6 +4,7 @@
 
 #include "core/error.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 #include "pubsub/wire.h"
 
 namespace peerex {
@@ -147,5 +148,26 @@ StepIndex Publisher::send_retained_frames() {
   }
   return due_step;
 }
+
+template <typename Archive>
+void Publisher::serialize(Archive& archive) {
+  archive.require_equal(node_, "the state is of another node");
+  archive.require_equal(incarnation_, "the state is of another incarnation");
+  archive(step_, cycle_, timer_step_, heartbeat_step_, retained_step_);
+  archive.require(step_ >= -1 && step_ < kNever / cycle_ns_, "a node's step count is out of range");
+  archive.require(has_topic(Topic::kHeartbeat) || heartbeat_step_ == kNoStep, "a node without a heartbeat has one due");
+  for (std::size_t index = 0; index < control_flow_count_ + background_flows_.size(); ++index) {
+    OutgoingFlow& flow = get_flow(index);
+    archive(flow.shaper, flow.sequence, flow.assertion_step);
+  }
+  for (RetainedFrame& frame : retained_frames_) {
+    archive(frame.payload, frame.due_step);
+    archive.require(frame.payload.empty() ? frame.due_step == kNoStep
+                                          : validate_frame(frame.payload) &&
+                                                frame.payload.size() <= get_flow(frame.flow_index).max_payload_bytes,
+                    "a retained frame is invalid");
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(Publisher);
 
 }  // namespace peerex

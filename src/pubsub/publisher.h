@@ -62,6 +62,9 @@ class Publisher {
   [[nodiscard]] TimeNs get_cycle_ns() const { return cycle_ns_; }
   [[nodiscard]] bool has_topic(Topic topic) const { return flow_ranges_[static_cast<std::size_t>(topic)].count != 0; }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   static constexpr std::uint8_t kNoFlowIndex = UINT8_MAX;
 

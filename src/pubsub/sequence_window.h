@@ -25,6 +25,11 @@ class SequenceWindow {
 
   [[nodiscard]] bool is_newest(std::uint64_t sequence) const { return sequence == highest_sequence_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(highest_sequence_, bitmap_);
+  }
+
  private:
   std::uint64_t highest_sequence_ = 0;
   /// Bit n: highest_sequence_ - n was accepted.

@@ -27,6 +27,11 @@ class SourceShaper {
   /// Returns whether the bucket holds at least half of its burst at `time_ns`.
   [[nodiscard]] bool is_half_full(TimeNs time_ns) const { return full_time_ns_ - time_ns <= burst_ns_ / 2; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(full_time_ns_);
+  }
+
  private:
   [[nodiscard]] TimeNs get_fill_time_ns(int byte_count) const {
     return static_cast<TimeNs>((picoseconds_per_byte_ * byte_count + 999) / 1000);

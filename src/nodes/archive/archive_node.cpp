@@ -1,5 +1,6 @@
 #include "nodes/archive/archive_node.h"
 
+#include "core/state_archive.h"
 #include "nodes/archive/collector.h"
 #include "nodes/archive/repair_server.h"
 #include "nodes/archive/retention.h"
@@ -63,6 +64,22 @@ class ArchiveNode final : public Node {
     if (disk_.is_unavailable() && ++disk_fault_step_count_ >= disk_timeout_scan_step_)
       report_unarchived_records(output);
     core_.end_step(output);
+  }
+
+  void save_state(StateWriter& archive) const override { archive(*this); }
+  void load_state(StateReader& archive) override { archive(*this); }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(core_, disk_, catalog_, store_, exchange_, collector_, repair_server_, scrubber_, has_unreadable_file_,
+            damaged_keys_, is_overflowing_, disk_fault_step_count_, disk_timeout_scan_step_, unreported_triggers_,
+            superseded_keys_, earlier_losses_, boot_revision_, reported_boot_revision_, reported_revision_,
+            earlier_run_keys_, retention_keys_, newest_lost_cycles_);
+    const auto has_valid_keys = [&](const auto&... keys) {
+      return (std::ranges::none_of(keys, std::bind_front(&ArchiveNode::is_sensor_removed, this)) && ...);
+    };
+    archive.require(has_valid_keys(unreported_triggers_, superseded_keys_, earlier_run_keys_, retention_keys_),
+                    "a record key is of no sensor");
   }
 
  private:

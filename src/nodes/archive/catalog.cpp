@@ -1,12 +1,15 @@
 #include "nodes/archive/catalog.h"
 
 #include <algorithm>
+#include "core/error.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
 
-constexpr CatalogEntry kEmptySlot{.version = 0};
 constexpr int kMaxWritesPerStep = 32;
+/// An index file also has slots that are free, damaged or of version 1.
+constexpr std::size_t kMaxLoadedSlotCount = 4 * kMaxCatalogSize;
 
 bool is_zero(ByteView bytes) {
   return std::ranges::all_of(bytes, [](std::byte value) { return value == std::byte{0}; });
@@ -15,7 +18,7 @@ bool is_zero(ByteView bytes) {
 ByteView get_prefix(ByteView bytes, std::size_t size) { return bytes.first(std::min(bytes.size(), size)); }
 
 CatalogEntry get_stored_entry(const CatalogRecord* record) {
-  if (record == nullptr) return kEmptySlot;
+  if (record == nullptr) return kEmptyCatalogSlot;
   CatalogEntry entry = record->entry;
   entry.is_unconfirmed = entry.stage != RecordStage::kTriggered && record->revision == 0 ? 1 : 0;
   return seal_entry(entry);
@@ -75,6 +78,7 @@ void Catalog::load_legacy_slots(const Layout& layout, ByteView index_file,
 void Catalog::step(std::span<const StorageCompletion> completions, RecordDisk& disk) {
   for (const StorageCompletion& completion : completions) {
     if (completion.tag != make_tag(TagOwner::kCatalog)) continue;
+    check_invariant(!pending_writes_.empty(), "each completion has a pending write of the index");
     const auto& [slot_index, entry] = pending_writes_.front();
     CatalogRecord* record = slots_[slot_index];
     if (completion.status != StorageStatus::kOk) {
@@ -157,5 +161,30 @@ void Catalog::assign_revision(CatalogRecord& record) {
   record.revision = ++last_revision_;
   revisions_.emplace_hint(revisions_.end(), record.revision, &record);
 }
+
+template <typename Archive>
+void Catalog::serialize(Archive& archive) {
+  std::size_t slot_count = slots_.size();
+  archive(records_, last_revision_, slot_count, free_slots_, migrated_slots_, dirty_slots_, pending_writes_);
+  if constexpr (Archive::kIsLoading) {
+    archive.require(slot_count <= kMaxLoadedSlotCount, "the catalog has too many slots");
+    const auto is_slot = [&](std::uint32_t slot_index) { return slot_index < slot_count; };
+    archive.require(std::ranges::all_of(free_slots_, is_slot) && std::ranges::all_of(migrated_slots_, is_slot) &&
+                        std::ranges::all_of(dirty_slots_, is_slot) &&
+                        std::ranges::all_of(std::views::keys(pending_writes_), is_slot),
+                    "a catalog slot is out of range");
+    slots_.resize(slot_count);
+    for (auto& [key, record] : records_) {
+      archive.require(record.entry.key == key && record.peer_entry.value_or(record.entry).key == key,
+                      "a catalog record has another key");
+      archive.require(is_slot(record.slot_index) && std::exchange(slots_[record.slot_index], &record) == nullptr,
+                      "a catalog record has no slot of its own");
+      archive.require(record.revision == 0 ||
+                          (record.revision <= last_revision_ && revisions_.emplace(record.revision, &record).second),
+                      "a catalog record has no revision of its own");
+    }
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(Catalog);
 
 }  // namespace peerex

@@ -80,6 +80,10 @@ class Catalog {
   /// Returns the synced record with the lowest revision above `revision`, or nullptr.
   [[nodiscard]] CatalogRecord* find_next_revision(std::uint64_t revision) const;
 
+  /// Loading requires an empty catalog.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   void load_entry(CatalogEntry entry, std::uint32_t slot_index);
   void load_legacy_slots(const Layout& layout, ByteView index_file, std::span<const std::uint32_t> slot_indices);

@@ -1,6 +1,7 @@
 #include "nodes/archive/catalog_entry.h"
 
 #include <algorithm>
+#include "core/state_archive.h"
 
 namespace peerex {
 
@@ -91,5 +92,15 @@ std::string get_stored_path(const Layout& layout, const RecordKey& key, RecordSt
   if (stage != RecordStage::kComplete) path.replace(0, path.find('/'), "partial");
   return path;
 }
+
+template <typename Archive>
+void CatalogEntry::serialize(Archive& archive) {
+  archive.transfer_bytes(this, sizeof *this);
+  if constexpr (Archive::kIsLoading) {
+    archive.require(*this == kEmptyCatalogSlot || decode_entry(get_bytes(seal_entry(*this)), get_widest_layout({})),
+                    "a catalog entry is invalid");
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(CatalogEntry);
 
 }  // namespace peerex

@@ -43,8 +43,14 @@ struct CatalogEntry {
   std::uint64_t is_unconfirmed = 0;
 
   bool operator==(const CatalogEntry&) const = default;
+
+  /// A loaded entry is consistent, but need not be sealed.
+  template <typename Archive>
+  void serialize(Archive& archive);
 };
 static_assert(sizeof(CatalogEntry) == 2 * kLegacyEntryBytes && offsetof(CatalogEntry, settings) == kLegacyEntryBytes);
+
+inline constexpr CatalogEntry kEmptyCatalogSlot{.version = 0};
 
 [[nodiscard]] CatalogEntry seal_entry(CatalogEntry entry);
 

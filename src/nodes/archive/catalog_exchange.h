@@ -23,6 +23,12 @@ class CatalogExchange {
   /// Reads the peer's whole catalog again after a delay, which restores the entries that the caller has dropped.
   void schedule_rescan();
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(step_count_, query_step_, rescan_step_, reachable_until_step_, peer_incarnation_, peer_revision_,
+            has_caught_up_);
+  }
+
  private:
   void answer_query(const CatalogQuery& query);
   void receive_page(const CatalogPage& page, const MessageInfo& info, std::vector<CatalogEntry>& entries);

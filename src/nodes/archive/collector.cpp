@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "core/state_archive.h"
 #include "nodes/records/send_window.h"
 
 namespace peerex {
@@ -378,5 +379,40 @@ void Collector::abort_transfer(Channel& channel) {
   record.is_busy = false;
   schedule_record(record);
 }
+
+void Collector::transfer_channel_list(auto& archive, auto& channels) {
+  channels.resize(archive.transfer_count(channels.size(), channels_.size()));
+  for (Channel*& channel : channels) {
+    auto index = static_cast<std::size_t>(channel == nullptr ? 0 : channel - channels_.data());
+    archive(index);
+    archive.require(index < channels_.size(), "a channel index is out of range");
+    channel = &channels_[index];
+  }
+}
+
+template <typename Archive>
+void Collector::serialize(Archive& archive) {
+  archive(step_count_, round_step_, was_peer_reachable_, round_share_);
+  std::set<RecordStore::JobId> job_ids;
+  for (std::size_t index = 0; index < channels_.size(); ++index) {
+    Channel& channel = channels_[index];
+    archive(channel.window, channel.last_data_step, channel.is_flush_queued, channel.was_sensor_served,
+            channel.repair_priority_end_step, channel.transfer);
+    // A spare channel has no queues.
+    if (index < channels_.size() / 2) archive(channel.queues, channel.priority_keys);
+    if (!Archive::kIsLoading || !channel.transfer) continue;
+    Transfer& transfer = *channel.transfer;
+    archive.require(store_.is_receiving(transfer.job_id, transfer.key) && job_ids.insert(transfer.job_id).second,
+                    "a transfer has no job of its own");
+    archive.require(transfer.source == Source::kSensor
+                        ? is_valid(transfer.key, layout_)
+                        : transfer.source == Source::kPeer && transfer.expected_entry.key == transfer.key,
+                    "a transfer's source is invalid");
+    transfer.record = catalog_.find_record(transfer.key);
+  }
+  transfer_channel_list(archive, round_);
+  transfer_channel_list(archive, flush_queue_);
+}
+PEEREX_INSTANTIATE_SERIALIZE(Collector);
 
 }  // namespace peerex

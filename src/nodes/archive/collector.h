@@ -30,6 +30,10 @@ class Collector {
   void receive_chunk(const RecordChunk& chunk, ByteView samples, bool is_from_peer);
   void step(std::span<const StorageCompletion> completions);
 
+  /// Call it after that of the store.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   enum class Source : std::uint8_t { kSensor, kPeer };
   enum class Ending : std::uint8_t { kNone, kUnavailable, kTimeout };
@@ -46,6 +50,11 @@ class Collector {
     RecordStore::JobId job_id = 0;
     /// What a transfer from the peer must result in.
     CatalogEntry expected_entry;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(key, source, ending, reason, is_preemptible, deadline_step, job_id, expected_entry);
+    }
   };
 
   /// Indexed by Source.
@@ -89,6 +98,8 @@ class Collector {
   void commit_transfer(Channel& channel);
   void abort_transfer(Channel& channel);
   void report_queue_unreachable(Channel& channel);
+  /// Transfers a sequence of pointers to channels_.
+  void transfer_channel_list(auto& archive, auto& channels);
 
   const Layout& layout_;
   Participant& participant_;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "core/prefetch.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 
@@ -53,7 +54,8 @@ std::span<const ComtradeRow> ReceiveWindow::get_ready_rows(bool is_closing) cons
 RowBuffer ReceiveWindow::consume_rows(std::span<const ComtradeRow> rows) {
   const auto chunk_count = static_cast<std::uint32_t>(ceil_div(std::ssize(rows), chunk_sample_count_));
   first_chunk_ += chunk_count;
-  received_mask_ >>= chunk_count;
+  // A partial segment ends the transfer.
+  received_mask_ = chunk_count == kSegmentChunkCount ? received_mask_ >> kSegmentChunkCount : 0;
   summary_ = segments_[0].summary;
   return std::exchange(segments_[0], std::exchange(segments_[1], {})).rows;
 }
@@ -64,5 +66,25 @@ std::span<ComtradeRow> ReceiveWindow::get_chunk_rows(std::uint32_t offset) const
               std::size_t{offset % kSegmentChunkCount} * chunk_sample_count_,
           std::min(end_row_ - first_row, chunk_sample_count_)};
 }
+
+template <typename Archive>
+void ReceiveWindow::serialize(Archive& archive) {
+  archive(received_mask_, first_chunk_, end_row_, extent_, summary_, received_summary_);
+  archive.require((end_row_ == 0 || is_valid(extent_)) && end_row_ <= extent_.sample_count &&
+                      summary_.row_count <= end_row_ && first_chunk_ <= kMaxRecordSampleCount,
+                  "a receive window is outside its record");
+  for (Segment& segment : segments_) {
+    pool_->transfer_owner(archive, segment.rows);
+    archive(segment.summary);
+  }
+  for (std::uint64_t remaining = received_mask_; remaining != 0; remaining &= remaining - 1) {
+    const std::uint32_t offset = std::countr_zero(remaining);
+    archive.require(
+        segments_[offset / kSegmentChunkCount].rows && (first_chunk_ + offset) * chunk_sample_count_ < end_row_,
+        "a received chunk has no rows");
+    archive.transfer_elements(get_chunk_rows(offset));
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(ReceiveWindow);
 
 }  // namespace peerex

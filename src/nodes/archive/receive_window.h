@@ -36,6 +36,10 @@ class ReceiveWindow {
   /// Covers the stored and the consumed rows.
   [[nodiscard]] const RowSummary& get_summary() const { return summary_; }
 
+  /// Call it after that of the pool.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   struct Segment {
     /// Null until a chunk arrives.

@@ -1,6 +1,8 @@
 #include "nodes/archive/record_store.h"
 
 #include <fmt/core.h>
+#include "core/error.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -109,10 +111,14 @@ void RecordStore::rewrite_config(CatalogRecord& record) {
 std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageCompletion> completions) {
   std::vector<Result> results;
   for (const StorageCompletion& completion : completions) {
-    if (get_tag_owner(completion.tag) == TagOwner::kStoreJob) request_buffers_.pop_front();
+    if (get_tag_owner(completion.tag) == TagOwner::kStoreJob) {
+      check_invariant(!request_buffers_.empty(), "each completion has a pending request of a job");
+      request_buffers_.pop_front();
+    }
     if (const auto job = jobs_.find(completion.tag); job != jobs_.end()) {
       complete_request(job->first, job->second, completion.status, results);
     } else if (completion.tag == make_tag(TagOwner::kStoreRemoval)) {
+      check_invariant(!pending_removals_.empty(), "each completion has a pending removal");
       if (completion.status == StorageStatus::kIoError) queued_removals_.push_back(pending_removals_.front());
       pending_removals_.pop_front();
     }
@@ -161,6 +167,11 @@ bool RecordStore::write_rows(JobId job_id, ReceiveWindow& window, std::span<cons
   if (!submit_request(job_id, job, request)) return false;
   request_buffers_.back() = window.consume_rows(rows);
   return true;
+}
+
+bool RecordStore::is_receiving(JobId job_id, const RecordKey& key) const {
+  const auto job = jobs_.find(job_id);
+  return job != jobs_.end() && job->second.entry.key == key && job->second.phase == Phase::kReceive;
 }
 
 void RecordStore::commit_job(JobId job_id, const CatalogEntry& entry) {
@@ -253,5 +264,33 @@ std::string RecordStore::get_temporary_path(JobId job_id, std::string_view exten
   return fmt::format("{}{}/{:016x}{}", kTemporaryDirectory, job_id % subdirectory_count, incarnation_ + job_id,
                      extension);
 }
+
+template <typename Archive>
+void RecordStore::serialize(Archive& archive) {
+  archive(buffer_pool_, next_job_id_, jobs_, ready_jobs_, queued_removals_, pending_removals_);
+  request_buffers_.resize(archive.transfer_count(request_buffers_.size()));
+  for (RowBuffer& buffer : request_buffers_) buffer_pool_.transfer_owner(archive, buffer);
+  if constexpr (Archive::kIsLoading) {
+    archive.require(get_tag_owner(next_job_id_) == TagOwner::kStoreJob, "the next job id is out of range");
+    archive.require(std::ranges::all_of(queued_removals_, is_confined_path) &&
+                        std::ranges::all_of(pending_removals_, is_confined_path),
+                    "a removal's path leaves the data directory");
+    std::set<RecordKey> owned_keys;
+    for (const auto& [job_id, job] : jobs_) {
+      archive.require(job_id < next_job_id_ && job.phase <= Phase::kDone && is_confined_path(job.data_path),
+                      "a job is invalid");
+      const CatalogRecord* const record = catalog_.find_record(job.entry.key);
+      archive.require(record != nullptr && record->is_busy && owned_keys.insert(job.entry.key).second,
+                      "a job has no record of its own");
+    }
+    std::set<JobId> ready_ids;
+    for (const JobId job_id : ready_jobs_) {
+      archive.require(
+          jobs_.contains(job_id) && jobs_.at(job_id).phase != Phase::kReceive && ready_ids.insert(job_id).second,
+          "a ready job is not committed");
+    }
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(RecordStore);
 
 }  // namespace peerex

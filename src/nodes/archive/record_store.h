@@ -30,6 +30,8 @@ class RecordStore {
   /// Writes and consumes the window's ready `rows`. Returns false if the disk accepts no request now.
   [[nodiscard]] bool write_rows(JobId job_id, ReceiveWindow& window, std::span<const ComtradeRow> rows);
   [[nodiscard]] bool has_failed(JobId job_id) const { return jobs_.at(job_id).status != StorageStatus::kOk; }
+  /// Returns whether the job exists, writes the record `key` and is not committed.
+  [[nodiscard]] bool is_receiving(JobId job_id, const RecordKey& key) const;
   void commit_job(JobId job_id, const CatalogEntry& entry);
   void abort_job(JobId job_id);
 
@@ -44,6 +46,10 @@ class RecordStore {
   void discard_damaged_record(CatalogRecord& record);
 
   [[nodiscard]] RowBufferPool& get_buffer_pool() { return buffer_pool_; }
+
+  /// Call it after that of the catalog.
+  template <typename Archive>
+  void serialize(Archive& archive);
 
  private:
   enum class Phase : std::uint8_t { kReceive, kSync, kRenameData, kRenameConfig, kDone };

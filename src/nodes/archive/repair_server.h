@@ -17,6 +17,13 @@ class RepairServer {
   /// Returns the records whose data files were found missing or damaged.
   [[nodiscard]] std::vector<CatalogRecord*> step(std::span<const StorageCompletion> completions);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(step_count_, next_read_tag_, sessions_);
+    archive.require(sessions_.size() <= 2 * get_max_repair_transfer_count(plant_.recorder),
+                    "an archive has too many repair sessions");
+  }
+
  private:
   struct Session {
     CatalogEntry entry;

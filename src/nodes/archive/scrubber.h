@@ -22,6 +22,11 @@ class Scrubber {
   /// Returns a finding when the check of a record ends.
   [[nodiscard]] std::optional<Finding> step(std::span<const StorageCompletion> completions);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(idle_step_count_, is_read_pending_, is_checking_, entry_, config_defect_, offset_, crc32c_);
+  }
+
  private:
   [[nodiscard]] bool select_next_record();
   /// Returns nullptr if the record that is being checked has changed, or if a job owns its files.

@@ -1,5 +1,6 @@
 #include "nodes/bridge/bridge_node.h"
 
+#include "core/state_archive.h"
 #include "nodes/messages/status_details.h"
 
 namespace peerex {
@@ -70,5 +71,9 @@ void BridgeNode::update_alarms(const Firing& firing, const CommandSet& commands)
     }
   }
 }
+
+void BridgeNode::save_state(StateWriter& archive) const { archive(*this); }
+
+void BridgeNode::load_state(StateReader& archive) { archive(*this); }
 
 }  // namespace peerex

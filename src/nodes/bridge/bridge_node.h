@@ -12,7 +12,14 @@ class BridgeNode final : public Node {
   explicit BridgeNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+  void save_state(StateWriter& archive) const override;
+  void load_state(StateReader& archive) override;
   [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(core_, is_holding_, is_outvoted_, voter_, current_sharing_);
+  }
 
  private:
   BridgeNode(const BootContext& context, const Layout& layout, UnitId unit);

@@ -49,6 +49,12 @@ class CommandVoter {
   /// Returns 0 if the controller sent none, or if too few others did to tell which one is wrong.
   [[nodiscard]] double get_deviation(std::size_t controller_index, const CommandSet& set) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(limits_.last_applied_cycle, firing_, previous_firing_, step_count_, discovery_cycle_count_,
+            out_of_order_cycle_count_, target_, target_cycle_);
+  }
+
  private:
   void apply_command(const FiringCommand& command);
   void record_target(const Setpoint& target);

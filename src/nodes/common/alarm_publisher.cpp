@@ -1,6 +1,7 @@
 #include "nodes/common/alarm_publisher.h"
 
 #include "config/schedule.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -83,5 +84,14 @@ std::uint64_t AlarmPublisher::send_events(AlarmMessageKind kind, std::uint64_t f
   }
   return first_sequence;
 }
+
+template <typename Archive>
+void AlarmPublisher::serialize(Archive& archive) {
+  archive(event_count_, sent_count_, urgent_count_, recent_events_, active_events_);
+  archive.require(
+      recent_events_.size() <= event_count_ && std::ranges::is_sorted(active_events_, {}, &AlarmEvent::sequence),
+      "a node's alarm events are out of sequence");
+}
+PEEREX_INSTANTIATE_SERIALIZE(AlarmPublisher);
 
 }  // namespace peerex

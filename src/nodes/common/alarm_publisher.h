@@ -25,6 +25,9 @@ class AlarmPublisher {
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] std::size_t get_active_count() const { return active_events_.size(); }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// Sends a bounded number of frames, and returns the end of what they cover.
   std::uint64_t send_events(AlarmMessageKind kind, std::uint64_t first_sequence, NodeId destination, int frame_count);

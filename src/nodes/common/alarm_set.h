@@ -40,6 +40,14 @@ class AlarmSet final : public AlarmSink {
     return has_changed;
   }
 
+  [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(entries_, step_, change_step_, entry_types_);
+    archive.require(entries_.size() <= capacity_ + 1, "a node has too many alarms");
+  }
+
  private:
   [[nodiscard]] static std::uint32_t get_type_bit(Alarm alarm) { return 1U << static_cast<unsigned>(alarm); }
   void update_entry(const AlarmChange& condition);

@@ -1,7 +1,9 @@
 #include "nodes/common/node_core.h"
 
+#include "config/alarm_names.h"
 #include "core/error.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -29,7 +31,7 @@ NodeCore::NodeCore(const BootContext& context)
       node_(context.node),
       participant_({context.plant, context.flows, context.node, context.incarnation, alarms_}),
       periodic_status_step_(status_step_),
-      cycle_ns_(from_us(context.plant.timing.cycle_us)),
+      plant_(context.plant),
       alarm_publisher_(context, participant_, get_alarm_capacity(context.plant.layout, context.node) + 1) {}
 
 void NodeCore::set_alarm_mask(Alarm alarm, NodeId subject, unsigned mask, std::size_t bit_count) {
@@ -43,7 +45,8 @@ void NodeCore::set_alarm_mask(Alarm alarm, NodeId subject, unsigned mask, std::s
 
 void NodeCore::set_deadline_missed(bool is_missed, const StepInput& input) {
   // The frames that waited for the end of this node's own pause or boot were not late.
-  if (is_missed && (participant_.get_step() == 0 || input.step_interval_ns > cycle_ns_ * 3 / 2)) return;
+  if (is_missed && (participant_.get_step() == 0 || input.step_interval_ns > from_us(plant_.timing.cycle_us) * 3 / 2))
+    return;
   is_deadline_missed_ = is_missed;
   set_alarm(Alarm::kDeadlineMissed, node_, is_missed);
 }
@@ -80,5 +83,14 @@ void NodeCore::publish_status() {
   status_step_ = periodic_status_step_;
   last_status_step_ = step;
 }
+
+template <typename Archive>
+void NodeCore::serialize(Archive& archive) {
+  archive(participant_, alarms_, status_step_, has_unsent_alarms_, is_deadline_missed_, had_expired_message_,
+          periodic_status_step_, last_status_step_, status_detail_, alarm_publisher_);
+  for (const AlarmSet::Entry& entry : alarms_.get_entries())
+    archive.require(is_valid_alarm(plant_, entry.state), "a node's alarm is invalid");
+}
+PEEREX_INSTANTIATE_SERIALIZE(NodeCore);
 
 }  // namespace peerex

@@ -81,6 +81,9 @@ class NodeCore {
   /// Call it before is_status_due().
   void request_status();
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   void publish_status();
   /// The notifications from `first_index` on are this step's alarm changes.
@@ -98,7 +101,7 @@ class NodeCore {
   StepIndex periodic_status_step_;
   StepIndex last_status_step_ = 0;
   StaticVector<std::byte, kMaxStatusDetailBytes> status_detail_;
-  TimeNs cycle_ns_;
+  const PlantConfig& plant_;
   AlarmPublisher alarm_publisher_;
 };
 

@@ -44,6 +44,11 @@ class StatusTable {
     return node < statuses_.size() && statuses_[node].cycle != kNoCycle ? &statuses_[node] : nullptr;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_fixed(statuses_);
+  }
+
  private:
   Reader<StatusMessage> reader_;
   std::vector<NodeStatus> statuses_;

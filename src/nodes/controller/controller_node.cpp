@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "core/state_archive.h"
 #include "nodes/controller/start_setpoint.h"
 #include "nodes/messages/status_details.h"
 
@@ -196,5 +197,9 @@ void ControllerNode::update_status(const ControllerObservation& observation, con
                        observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask,
                        static_cast<std::uint32_t>(std::min<TimeNs>(setpoint_age_ns_ / kMillisecond, UINT32_MAX))}));
 }
+
+void ControllerNode::save_state(StateWriter& archive) const { archive(*this); }
+
+void ControllerNode::load_state(StateReader& archive) { archive(*this); }
 
 }  // namespace peerex

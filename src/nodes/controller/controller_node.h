@@ -15,6 +15,8 @@ class ControllerNode final : public Node {
   explicit ControllerNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+  void save_state(StateWriter& archive) const override;
+  void load_state(StateReader& archive) override;
   [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
 
   template <typename Archive>

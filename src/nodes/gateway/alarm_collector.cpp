@@ -1,6 +1,7 @@
 #include "nodes/gateway/alarm_collector.h"
 
 #include "config/alarm_names.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -201,5 +202,19 @@ void AlarmCollector::send_log_entries(std::uint64_t first_index, NodeId peer) {
     first_index = end_index;
   }
 }
+
+template <typename Archive>
+void AlarmCollector::serialize(Archive& archive) {
+  archive(store_, request_queue_, peer_log_index_, log_request_peer_, revision_);
+  archive.transfer_fixed(streams_);
+  const auto is_node = [&](NodeId node) { return node < streams_.size(); };
+  archive.require(std::ranges::all_of(request_queue_, is_node) && is_node(log_request_peer_.value_or(0)),
+                  "an alarm request is for no node");
+  for (const Stream& stream : streams_) {
+    for (const AlarmEvent& event : stream.alarms.active_events)
+      archive.require(is_valid_alarm(plant_, event.change), "an active alarm is invalid");
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(AlarmCollector);
 
 }  // namespace peerex

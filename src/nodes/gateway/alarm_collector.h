@@ -37,6 +37,9 @@ class AlarmCollector {
   [[nodiscard]] bool has_caught_up_state(NodeId observer) const;
   [[nodiscard]] bool has_caught_up_log(NodeId observer) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   static constexpr std::uint64_t kUnknownCount = UINT64_MAX;
 

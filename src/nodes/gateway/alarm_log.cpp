@@ -1,6 +1,7 @@
 #include "nodes/gateway/alarm_log.h"
 
 #include <ranges>
+#include "core/state_archive.h"
 
 namespace peerex {
 
@@ -28,5 +29,28 @@ std::vector<AlarmLogEntry> AlarmLog::list_entries() const {
                      std::back_inserter(entries), std::less<AlarmLogEntry>());
   return entries;
 }
+
+template <typename Archive>
+void AlarmLog::serialize(Archive& archive) {
+  archive(arrival_count_);
+  for (std::size_t section = 0; section < kSectionCount; ++section) {
+    auto& [positions, slots] = sections_[section];
+    archive(positions);
+    if constexpr (Archive::kIsLoading) {
+      archive.require(positions.size() <= kCapacities[section], "the alarm log exceeds its capacity");
+      slots.resize(positions.size());
+      for (const auto& [entry, position] : positions) {
+        archive.require(
+            get_section(entry) == section && position.slot < slots.size() && slots[position.slot].observer == kNoNode,
+            "an alarm log entry has no slot of its own");
+        archive.require(
+            position.arrival_index < arrival_count_ && arrivals_.emplace(position.arrival_index, &entry).second,
+            "an alarm log entry has no arrival index of its own");
+        slots[position.slot] = entry;
+      }
+    }
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(AlarmLog);
 
 }  // namespace peerex

@@ -60,6 +60,10 @@ class AlarmLog {
     return arrival_count_;
   }
 
+  /// Loading requires an empty log.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   struct Position {
     std::size_t slot;

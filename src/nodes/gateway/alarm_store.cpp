@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "config/alarm_names.h"
+#include "core/error.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -93,6 +95,7 @@ void AlarmStore::write_changes(std::span<const StorageCompletion> completions, N
 }
 
 void AlarmStore::handle_completion(StorageStatus status) {
+  check_invariant(completed_count_ < pending_writes_.size(), "each completion has a pending write of the alarm log");
   has_batch_failed_ |= status != StorageStatus::kOk;
   if (!pending_writes_[completed_count_++].ends_batch) return;
   is_disk_failing_ = std::exchange(has_batch_failed_, false);
@@ -136,5 +139,27 @@ bool AlarmStore::submit_write(std::size_t section, SlotRange range, bool defers_
                           .write_back_ns = kWriteBackNs,
                           .defers_sync = defers_sync});
 }
+
+template <typename Archive>
+void AlarmStore::serialize(Archive& archive) {
+  archive(log_, changed_blocks_, pending_writes_, completed_count_, has_batch_failed_, is_disk_failing_, has_error_);
+  if constexpr (Archive::kIsLoading) {
+    for (std::size_t section = 0; section < AlarmLog::kSectionCount; ++section) {
+      archive.require(std::ranges::all_of(log_.get_slots(section), std::bind_front(&AlarmStore::is_valid_entry, this)),
+                      "an alarm log entry is invalid");
+    }
+    const auto require_in_block = [&](Block block, SlotRange range) {
+      const auto [section, block_index] = block;
+      archive.require(section < AlarmLog::kSectionCount && range.first <= range.last &&
+                          range.last < log_.get_slots(section).size() && range.first / kSlotsPerBlock == block_index &&
+                          range.last / kSlotsPerBlock == block_index,
+                      "a write of the alarm log is outside its block");
+    };
+    for (const auto& [block, range] : changed_blocks_) require_in_block(block, range);
+    for (const PendingWrite& write : pending_writes_)
+      require_in_block({write.section, write.slots.first / kSlotsPerBlock}, write.slots);
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(AlarmStore);
 
 }  // namespace peerex

@@ -24,6 +24,9 @@ class AlarmStore {
 
   [[nodiscard]] const AlarmLog& get_log() const { return log_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// A section and the index of one of its blocks of slots.
   using Block = std::pair<std::size_t, std::size_t>;

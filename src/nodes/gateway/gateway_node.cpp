@@ -2,6 +2,7 @@
 
 #include "config/path_delay.h"
 #include "control/regulator.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -107,5 +108,9 @@ void GatewayNode::report_results(StepOutput& output) {
   output.notifications.insert(output.notifications.end(), results_.begin(), end);
   results_.erase(results_.begin(), end);
 }
+
+void GatewayNode::save_state(StateWriter& archive) const { archive(*this); }
+
+void GatewayNode::load_state(StateReader& archive) { archive(*this); }
 
 }  // namespace peerex

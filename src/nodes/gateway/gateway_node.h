@@ -15,6 +15,8 @@ class GatewayNode final : public Node {
   explicit GatewayNode(const BootContext& context);
 
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override;
+  void save_state(StateWriter& archive) const override;
+  void load_state(StateReader& archive) override;
 
   [[nodiscard]] const PlantMonitor& get_monitor() const { return monitor_; }
   /// See RequestQueue::get_committed_setpoint().

@@ -1,5 +1,7 @@
 #include "nodes/gateway/link_monitor.h"
 
+#include "core/state_archive.h"
+
 namespace peerex {
 namespace {
 
@@ -378,5 +380,16 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
     core.set_condition({.subject = device, .alarm = Alarm::kLinkDown, .active = link.is_named, .lan = lan});
   }
 }
+
+template <typename Archive>
+void LinkMonitor::serialize(Archive& archive) {
+  archive(settling_update_step_, recount_steps_, counted_revision_, counted_silence_, counted_limits_, failed_links_);
+  archive.transfer_fixed(settling_timers_);
+  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+    archive.transfer_fixed(links_[lan], retained_alarms_[lan]);
+    archive.require(failed_links_[lan].size() == links_[lan].size(), "a LAN has another number of links");
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(LinkMonitor);
 
 }  // namespace peerex

@@ -22,6 +22,9 @@ class LinkMonitor {
   /// `is_silent` is indexed by NodeId. O(paths) if an alarm or the silence has changed, and otherwise O(nodes).
   void update_alarms(const AlarmCollector& collector, const std::vector<bool>& is_silent, NodeCore& core);
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// For each NodeId, the longest lease in cycles with which its paths count; 0 if none does.
   using LeaseLimits = std::vector<std::uint16_t>;
@@ -70,6 +73,12 @@ class LinkMonitor {
     bool is_named = false;
     /// It is named, and its own node is unsettled or the paths between settled nodes still show its failure.
     bool is_confirmed = false;
+
+    template <typename Archive>
+    void serialize(Archive& archive) {
+      archive(ports, failure_step, failure_lease_cycles, masking_end_step, has_reachable_node, evidence_step, is_named,
+              is_confirmed);
+    }
   };
   /// An observer's path alarms on one LAN from before it became unreachable. A paused observer cannot clear them.
   struct RetainedAlarms {

@@ -29,6 +29,13 @@ class PlantMonitor {
   [[nodiscard]] std::uint64_t get_view_revision() const { return view_revision_; }
   [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarms_.get_log(); }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(now_, last_arrival_time_, interruption_time_, view_revision_, statuses_, clock_offset_,
+            clock_agreement_time_, is_measuring_offset_, measured_offsets_, uptime_ns_, versions_, alarms_, links_);
+    archive.transfer_fixed(arrival_times_, publication_times_, driven_versions_, highest_versions_);
+  }
+
  private:
   /// The highest version with which a unit's controllers drive, and when a status with it was last published.
   struct DrivenVersion {
@@ -78,6 +85,7 @@ class PlantMonitor {
   VersionTracker versions_;
   AlarmCollector alarms_;
   LinkMonitor links_;
+  /// Scratch of check_links().
   std::vector<bool> is_silent_;
 };
 

@@ -28,4 +28,8 @@ void Node::operator delete(void* node, std::size_t size) {
   get_node_pool().deallocate(node, size, kCacheLineBytes);
 }
 
+void Node::save_state(StateWriter& /*archive*/) const { throw StateError("this type of node cannot be saved"); }
+
+void Node::load_state(StateReader& /*archive*/) { throw StateError("this type of node cannot be loaded"); }
+
 }  // namespace peerex

@@ -9,6 +9,7 @@
 #include "config/plant.h"
 #include "core/observations.h"
 #include "core/signals.h"
+#include "core/state_archive_fwd.h"
 #include "core/static_vector.h"
 #include "nodes/interface/storage.h"
 #include "pubsub/flow_table.h"
@@ -95,6 +96,13 @@ class Node {
   [[nodiscard]] virtual std::size_t get_hot_size() const { return 384; }
   /// Starts loading what the next step writes outside the object. It reads only the object's first two cache lines.
   virtual void prefetch_buffers() const {}
+
+  /// Saves the node's memory between two steps. The default throws StateError.
+  virtual void save_state(StateWriter& archive) const;
+  /// Continues from save_state(), or throws StateError. Requires a node that has run no step, and was constructed with
+  /// the same plant, NodeId and incarnation and with an EmptyDisk. It repeats the saved node's calls of
+  /// StorageQueue::allocate_buffer(), and leaves the data of pending writes in that memory unchanged.
+  virtual void load_state(StateReader& archive);
 };
 
 using NodeFactory = std::function<std::unique_ptr<Node>(const BootContext&)>;

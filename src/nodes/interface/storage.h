@@ -80,4 +80,16 @@ class BootDisk {
   [[nodiscard]] virtual bool has_unreadable_file() const { return false; }
 };
 
+/// The BootDisk of a node whose state is loaded from a checkpoint.
+class EmptyDisk final : public BootDisk {
+ public:
+  [[nodiscard]] std::vector<StoredFile> list_files() const override { return {}; }
+  [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view /*path*/) const override {
+    return std::nullopt;
+  }
+};
+
+/// Returns whether `path`, which may hold any bytes, cannot name a file outside the node's data directory.
+[[nodiscard]] bool is_confined_path(std::string_view path);
+
 }  // namespace peerex

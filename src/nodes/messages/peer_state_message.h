@@ -36,6 +36,11 @@ struct PeerStateMessage {
   std::array<float, kRegulatorStateSize> regulator{};
 
   [[nodiscard]] bool is_driving() const { return state == ControllerState::kDriving; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_bytes(this, sizeof *this);
+  }
 };
 #pragma pack(pop)
 

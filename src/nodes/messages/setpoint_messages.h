@@ -119,6 +119,11 @@ struct SetpointReply {
   std::uint8_t is_driving = 0;
   /// make_version_tag() of BindingTable::get_eviction_limit(), or 0 if there is none.
   std::uint32_t eviction_tag = 0;
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_bytes(this, sizeof *this);
+  }
 };
 
 /// What a controller that has booted and its peers exchange. The key space has kKeyRangeCount equal ranges.

@@ -28,6 +28,12 @@ class RecordDisk {
   /// Returns whether the disk is failing, or has long completed no pending request.
   [[nodiscard]] bool is_unavailable() const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_failing_, is_stalled_, is_probe_pending_, steps_since_probe_, pending_request_count_,
+            steps_without_completion_);
+  }
+
  private:
   [[nodiscard]] bool submit_to_queue(const StorageRequest& request);
   [[nodiscard]] bool has_alarm() const { return is_failing_ || is_stalled_; }

@@ -50,6 +50,11 @@ class SendWindow {
   [[nodiscard]] const RecordKey& get_key() const { return credit_.key; }
   [[nodiscard]] float get_chunks_per_cycle() const { return credit_.chunks_per_cycle; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(expiry_step_, credit_, sent_mask_, sent_steps_);
+  }
+
  private:
   std::int64_t expiry_step_ = 0;
   RecordCredit credit_;

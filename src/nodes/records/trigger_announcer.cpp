@@ -1,6 +1,7 @@
 #include "nodes/records/trigger_announcer.h"
 
 #include <algorithm>
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -215,5 +216,15 @@ void TriggerAnnouncer::announce_triggers() {
   announcement_step_ = get_step() + (is_settled ? kSettledRepeatSteps : repeat_steps_) + node_ % kJitterSteps;
   repeat_steps_ = std::min(2 * repeat_steps_, kMaxRepeatSteps);
 }
+
+template <typename Archive>
+void TriggerAnnouncer::serialize(Archive& archive) {
+  archive(timer_step_, previous_cycle_, has_changed_, is_full_, has_backlog_, announcement_step_, repeat_steps_,
+          acceptance_step_, triggers_);
+  archive.require(triggers_.size() <= kMaxTriggerCount, "a node has too many triggers");
+  for (const Trigger& trigger : triggers_)
+    archive.require(is_valid_counter(trigger.cycle) && trigger.state <= TriggerState::kExpired, "a trigger is invalid");
+}
+PEEREX_INSTANTIATE_SERIALIZE(TriggerAnnouncer);
 
 }  // namespace peerex

@@ -58,6 +58,9 @@ class TriggerAnnouncer {
   [[nodiscard]] bool has_trigger_near(Cycle cycle) const;
   [[nodiscard]] std::span<const Trigger> get_triggers() const { return triggers_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   [[nodiscard]] std::int64_t get_step() const { return core_.get_participant().get_step(); }
   void receive_messages(Cycle own_cycle);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "core/state_archive.h"
 
 namespace peerex {
 namespace {
@@ -19,16 +20,20 @@ Capture::Capture(std::size_t slot_index, std::size_t sample_capacity, SampleBloc
   const auto file = disk.read_file(path_);
   const SpoolContent spooled = (file ? decode_spool(*file) : std::nullopt).value_or(SpoolContent{});
   info_ = spooled.info;
-  const std::size_t block_count =
-      get_max_block_count(std::max<std::size_t>(sample_capacity, info_.buffer_sample_count));
-  pool.add_blocks(block_count);
-  blocks_.reserve(block_count);
+  reserve_samples(std::max<std::size_t>(sample_capacity, info_.buffer_sample_count));
   while (filled_count_ < spooled.samples.size()) {
     const WaveformSample* const source = &spooled.samples[filled_count_];
     const std::span destination = extend_samples(info_.buffer_first_index + std::ssize(spooled.samples));
     std::copy_n(source, destination.size(), destination.begin());
   }
   synced_ = {filled_count_, static_cast<std::uint32_t>(spooled.valid_size)};
+}
+
+void Capture::reserve_samples(std::size_t sample_count) {
+  const std::size_t block_count = get_max_block_count(sample_count);
+  if (block_count <= blocks_.capacity()) return;
+  pool_->add_blocks(block_count - blocks_.capacity());
+  blocks_.reserve(block_count);
 }
 
 void Capture::open(const CaptureInfo& info) {
@@ -148,5 +153,32 @@ void Capture::submit_segment(RecordDisk& disk) {
   is_segment_due_ = false;
   submitted_ = {synced_.sample_count + sample_count, file_size};
 }
+
+template <typename Archive>
+void Capture::transfer_state(Archive& archive, const SampleRing& ring) {
+  archive(info_, filled_count_, upload_, synced_, submitted_, pending_request_count_, has_write_failed_,
+          is_segment_due_);
+  const bool awaits_sync = pending_request_count_ != 0 && !has_write_failed_;
+  archive.require(is_valid(info_) && filled_count_ <= info_.buffer_sample_count &&
+                      synced_.sample_count <= filled_count_ &&
+                      (!awaits_sync || submitted_.sample_count <= filled_count_),
+                  "a capture is invalid");
+  // A capture of an earlier run can be longer than those of this plant.
+  if constexpr (Archive::kIsLoading) reserve_samples(info_.buffer_sample_count);
+  std::int64_t first_index = info_.buffer_first_index;
+  for (std::size_t block_index = 0; first_index < get_end_index(); ++block_index) {
+    const std::int64_t end_index = std::min(get_block_start(first_index) + kBlockSampleCount, get_end_index());
+    const bool is_in_ring = ring.has_saved_range(first_index, end_index);
+    bool is_shared = !Archive::kIsLoading && is_in_ring && ring.get_block(first_index) == blocks_[block_index];
+    archive(is_shared);
+    archive.require(is_in_ring || !is_shared, "a capture shares a block that the ring lacks");
+    if constexpr (Archive::kIsLoading)
+      blocks_.push_back(is_shared ? ring.get_block(first_index) : pool_->acquire_block());
+    if (!is_shared) archive.transfer_elements(blocks_[block_index]->get_samples(first_index, end_index));
+    first_index = end_index;
+  }
+}
+template void Capture::transfer_state(StateWriter&, const SampleRing&);
+template void Capture::transfer_state(StateReader&, const SampleRing&);
 
 }  // namespace peerex

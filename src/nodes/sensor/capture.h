@@ -49,6 +49,10 @@ class Capture {
                                                              std::span<WaveformSample> scratch) const;
   [[nodiscard]] UploadState& get_upload_state() { return upload_; }
 
+  /// As `serialize`, without the samples that `ring` has already transferred. Loading requires an unused capture.
+  template <typename Archive>
+  void transfer_state(Archive& archive, const SampleRing& ring);
+
  private:
   struct SpoolPosition {
     std::uint32_t sample_count = 0;
@@ -62,6 +66,8 @@ class Capture {
   /// block, it shares `ring_block` or, if that is null, acquires one.
   std::span<WaveformSample> extend_samples(std::int64_t end_index, const SampleBlockPointer& ring_block = nullptr);
   void submit_segment(RecordDisk& disk);
+  /// Adds blocks to the pool until the capture can hold `sample_count` samples.
+  void reserve_samples(std::size_t sample_count);
 
   CaptureInfo info_;
   std::uint32_t filled_count_ = 0;

@@ -21,6 +21,11 @@ class ContactAlarms {
     core.set_alarm(Alarm::kBreakerOpen, node_, contacts.is_breaker_open);
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(contacts_);
+  }
+
  private:
   struct Contacts {
     std::uint8_t trip_mask = 0;

@@ -17,6 +17,11 @@ class ContactDetector {
     return is_contiguous && ((was_breaker_closed && !is_breaker_closed_) || (is_tripped_ && !was_tripped));
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(is_breaker_closed_, is_tripped_);
+  }
+
  private:
   bool is_breaker_closed_ = false;
   bool is_tripped_ = false;

@@ -1,5 +1,7 @@
 #include "nodes/sensor/recorder.h"
 
+#include "core/state_archive.h"
+
 namespace peerex {
 namespace {
 
@@ -174,5 +176,19 @@ RecordLossReason Recorder::get_loss_reason(Cycle trigger_cycle) const {
   return trigger_cycle < timing_.get_first_cycle() ? RecordLossReason::kSourceRestarted
                                                    : RecordLossReason::kTriggerMissed;
 }
+
+template <typename Archive>
+void Recorder::serialize(Archive& archive) {
+  archive(boot_index_, resume_index_, next_capture_id_, closed_triggers_);
+  open_captures_.resize(archive.transfer_count(open_captures_.size(), kCaptureSlotCount));
+  for (Capture*& capture : open_captures_) {
+    auto slot_index = static_cast<std::size_t>(Archive::kIsLoading ? 0 : capture - slots_.data());
+    archive(slot_index);
+    archive.require(slot_index < slots_.size() && !slots_[slot_index].is_open(), "a capture's slot is invalid");
+    capture = &slots_[slot_index];
+    capture->transfer_state(archive, ring_);
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(Recorder);
 
 }  // namespace peerex

@@ -47,6 +47,10 @@ class Recorder {
     return {open_captures_.data(), open_captures_.size()};
   }
 
+  /// Call it after that of the ring.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// A trigger that must not be captured again.
   struct ClosedTrigger {

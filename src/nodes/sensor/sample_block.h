@@ -16,6 +16,11 @@ inline constexpr std::int64_t kBlockSampleCount = 2048;
   return floor_div(sample_index, kBlockSampleCount);
 }
 
+/// Returns the index of the first sample of the block that holds `sample_index`.
+[[nodiscard]] constexpr std::int64_t get_block_start(std::int64_t sample_index) {
+  return get_block_number(sample_index) * kBlockSampleCount;
+}
+
 /// Returns the most blocks that `sample_count` consecutive samples can span.
 [[nodiscard]] constexpr std::size_t get_max_block_count(std::size_t sample_count) {
   return sample_count / kBlockSampleCount + 2;

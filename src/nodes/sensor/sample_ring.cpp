@@ -1,5 +1,7 @@
 #include "nodes/sensor/sample_ring.h"
 
+#include "core/state_archive.h"
+
 namespace peerex {
 
 SampleRing::SampleRing(std::size_t capacity)
@@ -29,5 +31,25 @@ void SampleRing::push_samples(std::span<const WaveformSample> samples) {
     samples = samples.subspan(count);
   }
 }
+
+template <typename Archive>
+void SampleRing::serialize(Archive& archive) {
+  archive(first_index_, end_index_);
+  const bool is_unused = first_index_ == kNoCycle && end_index_ == kNoCycle;
+  archive.require(
+      is_unused || (is_valid_counter(first_index_) && is_valid_counter(end_index_) && first_index_ <= end_index_),
+      "the sample ring's indices are out of range");
+  for (std::int64_t index = get_first_saved_index(); index < end_index_;
+       index = get_block_start(index) + kBlockSampleCount) {
+    if constexpr (Archive::kIsLoading) {
+      blocks_.push_back(pool_->acquire_block());
+      const std::span samples = blocks_.back()->get_samples(index, index + kBlockSampleCount);
+      free_samples_ = samples.subspan(std::min(end_index_ - index, std::ssize(samples)));
+    }
+    archive.transfer_elements(
+        (Archive::kIsLoading ? blocks_.back() : get_block(index))->get_samples(index, end_index_));
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(SampleRing);
 
 }  // namespace peerex

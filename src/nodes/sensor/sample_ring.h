@@ -39,7 +39,20 @@ class SampleRing {
     return blocks_[blocks_.size() - 1 - (get_block_number(end_index_ - 1) - get_block_number(sample_index))];
   }
 
+  /// Returns whether serialize() covers the samples from `first_index` to `end_index`. get_block() accepts those too.
+  [[nodiscard]] bool has_saved_range(std::int64_t first_index, std::int64_t end_index) const {
+    return first_index >= get_first_saved_index() && end_index <= end_index_;
+  }
+
+  /// Loading requires an empty ring.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
+  /// A capture that shares the oldest block needs it from its start.
+  [[nodiscard]] std::int64_t get_first_saved_index() const {
+    return std::max(first_index_, get_block_start(get_first_index()));
+  }
   void write_to_block(std::span<const WaveformSample> samples) {
     std::ranges::copy(samples, free_samples_.begin());
     free_samples_ = free_samples_.subspan(samples.size());

@@ -1,6 +1,7 @@
 #include "nodes/sensor/sensor_node.h"
 
 #include "core/prefetch.h"
+#include "core/state_archive.h"
 #include "nodes/messages/sample.h"
 #include "nodes/sensor/contact_alarms.h"
 #include "nodes/sensor/contact_detector.h"
@@ -63,6 +64,15 @@ class SensorNode final : public Node {
 
   [[nodiscard]] std::size_t get_hot_size() const override { return get_byte_offset(this, core_.get_hot_end()); }
   void prefetch_buffers() const override { ring_.prefetch_free_samples(); }
+
+  void save_state(StateWriter& archive) const override { archive(*this); }
+  void load_state(StateReader& archive) override { archive(*this); }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(core_, is_transferring_, is_disk_failing_, contact_detector_, detector_, contacts_, cycle_, ring_,
+            announcer_, disk_, uploader_, recorder_);
+  }
 
  private:
   void transfer_records(std::span<const StorageCompletion> completions) {

@@ -25,14 +25,17 @@ std::optional<SpoolHeader> load_header(ByteView bytes) {
 }
 
 bool is_valid_header(const SpoolHeader& header) {
-  const CaptureInfo& info = header.info;
   return header.header_crc == compute_header_crc(header) && header.magic == SpoolHeader{}.magic &&
-         header.version >= 1 && header.version <= kSpoolVersion && is_valid(info.settings) &&
-         is_valid_counter(info.trigger_cycle) && is_valid(info.extent) && is_valid_counter(info.buffer_first_index) &&
-         info.buffer_sample_count <= kMaxRecordSampleCount && info.contains(info.extent) && is_valid(info.gap_reason);
+         header.version >= 1 && header.version <= kSpoolVersion && is_valid(header.info);
 }
 
 }  // namespace
+
+bool is_valid(const CaptureInfo& info) {
+  return is_valid(info.settings) && is_valid_counter(info.trigger_cycle) && is_valid(info.extent) &&
+         is_valid_counter(info.buffer_first_index) && info.buffer_sample_count <= kMaxRecordSampleCount &&
+         info.contains(info.extent) && is_valid(info.gap_reason);
+}
 
 SpoolHeader seal_spool_header(SpoolHeader header) {
   header.header_crc = compute_header_crc(header);

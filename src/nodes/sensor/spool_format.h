@@ -36,6 +36,8 @@ struct CaptureInfo {
   }
 };
 
+[[nodiscard]] bool is_valid(const CaptureInfo& info);
+
 struct SpoolHeader {
   /// CRC32C of the rest of the header.
   std::uint32_t header_crc = 0;

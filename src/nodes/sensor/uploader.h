@@ -14,6 +14,13 @@ class Uploader {
   /// Call it in each step that has a credit or an open capture.
   void step();
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(offer_step_, offer_count_, next_archive_index_, chunk_tokens_);
+    archive.transfer_fixed(windows_);
+    archive.require(next_archive_index_ < windows_.size(), "an archive index is out of range");
+  }
+
  private:
   void receive_credit(const RecordCredit& credit, NodeId archive);
   void send_chunks();

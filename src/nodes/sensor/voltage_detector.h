@@ -33,6 +33,11 @@ class VoltageDetector {
     if (!is_normal(voltage_pu)) normal_step_count_ = inside_step_count_ = 0;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(normal_step_count_, inside_step_count_);
+  }
+
  private:
   static constexpr int kArmingStepCount = 20;
   static constexpr int kMarginalArmingStepCount = 500;

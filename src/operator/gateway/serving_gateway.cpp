@@ -62,6 +62,10 @@ class ServingGateway final : public Node {
     }
   }
 
+  /// The front end and its connections are no part of the plant.
+  void save_state(StateWriter& archive) const override { gateway_.save_state(archive); }
+  void load_state(StateReader& archive) override { gateway_.load_state(archive); }
+
  private:
   void post_view(StepReport report) {
     const PlantMonitor& monitor = gateway_.get_monitor();
