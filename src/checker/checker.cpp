@@ -6,6 +6,7 @@
 #include "checker/metric_table.h"
 #include "checker/stability.h"
 #include "core/parallel_tasks.h"
+#include "history/run_info.h"
 
 namespace peerex {
 namespace {
@@ -242,6 +243,22 @@ bool Assessment::has_safety_violation() const {
   return std::ranges::any_of(promises, [](const PromiseResult& result) { return result.safety_violation_count > 0; });
 }
 
+void mark_interrupted(CheckResult& result, TimeNs planned_duration_ns) {
+  if (result.verdict == Verdict::kNoVerdict) return;
+  const std::string message =
+      fmt::format("{} at {} of {} ms", kInterruptedText, to_ms(result.duration_ns), to_ms(planned_duration_ns));
+  const auto mark_assessment = [&](Assessment& assessment, const std::string& name) {
+    assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
+    for (PromiseResult& promise : assessment.promises) {
+      promise.verdict = std::max(promise.verdict, Verdict::kUndecided);
+      if (promise.open_questions.empty()) promise.open_questions.push_back({name, message});
+    }
+  };
+  mark_assessment(result, "plant");
+  for (std::size_t unit = 0; unit < result.units.size(); ++unit)
+    mark_assessment(result.units[unit], get_unit_name(unit));
+}
+
 CheckResult make_no_verdict_result(std::string evidence_error) {
   CheckResult result;
   result.evidence_error = std::move(evidence_error);
@@ -257,8 +274,11 @@ CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
     // The report quotes the details, so they are evidence too.
     std::ignore = run.read_details();
     const std::string findings = run.read_findings();
-    return findings.empty() ? check_stored_run(run, job_count, nullptr, stability_results)
-                            : extend_stored_findings(run, findings, job_count, stability_results);
+    CheckResult result = findings.empty() ? check_stored_run(run, job_count, nullptr, stability_results)
+                                          : extend_stored_findings(run, findings, job_count, stability_results);
+    if (const TimeNs planned_ns = run.get_info().planned_duration_ns; planned_ns != 0)
+      mark_interrupted(result, planned_ns);
+    return result;
   } catch (const EvidenceError& error) {
     return make_no_verdict_result(error.what());
   }

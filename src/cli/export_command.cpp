@@ -32,6 +32,8 @@ class ExportCommand : public Subcommand {
                            ? fmt::format(", and no checksum covers the last {} of each node or unit", kMaxBlockRowCount)
                            : "");
     }
+    if (const std::optional<TimeNs> time_ns = run.get_complete_until_ns())
+      print_diagnostic("peerex: rows after {:.3f} ms can be missing\n", to_ms(std::max<TimeNs>(*time_ns, 0)));
     if (const TimeNs start_ns = run.get_window().start_ns; start_ns > 0) {
       // Only a manifest tells which segments retention has kept.
       print_diagnostic("peerex: {} has deleted the history before {:.3f} ms\n",

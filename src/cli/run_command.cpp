@@ -8,6 +8,7 @@
 #include "cluster/launch/local_hosts.h"
 #include "cluster/recovery/host_run.h"
 #include "core/error.h"
+#include "core/stop_signal.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
 #include "plugin/library.h"
@@ -37,6 +38,8 @@ class RunCommand : public Subcommand {
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
     RunOptions options = arguments_.get_run_options();
+    install_stop_handlers();
+    options.is_interrupted = [](TimeNs) { return has_stop_signal(); };
     if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
     if (scenario.plant.station_count > 1) return run_stations(scenario, options);
     return run_and_report(scenario, options);

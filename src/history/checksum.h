@@ -1,12 +1,9 @@
 #pragma once
 
 #include <array>
-#include <memory>
 #include <string>
 
 #include "core/bytes.h"
-
-struct XXH3_state_s;
 
 // XXH3 checksums. They detect damage and editing, but they have no key, so they do not prove authorship.
 
@@ -28,8 +25,12 @@ class StreamHasher {
   void add_bytes(ByteView bytes);
   [[nodiscard]] HistoryDigest get_digest() const;
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
-  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+  /// An XXH3_state_t, whose header only the source file includes.
+  alignas(64) std::array<std::byte, 576> state_{};
 };
 
 [[nodiscard]] std::uint64_t compute_block_checksum(ByteView bytes);

@@ -8,14 +8,18 @@ namespace peerex {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentInfo, file_name, index_offset, block_count, index_checksum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryDigest, words)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryContent, segments, digest, retained_from_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, runtime, clock, duration_ns, process_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeInterval, start_ns, end_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HistoryContent, segments, digest, retained_from_ns, kept_intervals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, runtime, clock, duration_ns, process_count,
+                                                planned_duration_ns, replayed_run, replay_start_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriteProgress, content, next_file_name, complete_until_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryManifest, run, scenario_checksum, details_checksum, content, format_version)
 
 namespace {
 
 constexpr std::uintmax_t kMaxDocumentBytes = std::uintmax_t{256} << 20;
 constexpr int kMaxDocumentDepth = 32;
+constexpr std::string_view kWriteProgressPath = "unfinished/progress.json";
 
 std::string read_evidence_file(const std::filesystem::path& path) {
   std::error_code error;
@@ -45,8 +49,27 @@ void write_manifest(const std::filesystem::path& run_directory, const HistoryMan
   document["has_scaled_field_voltage"] = manifest.has_scaled_field_voltage;
   if (!manifest.event_log_checksums.empty()) document["event_log_checksums"] = manifest.event_log_checksums;
   if (!manifest.findings_checksum.empty()) document["findings_checksum"] = manifest.findings_checksum;
+  if (!manifest.overview_checksum.empty()) document["overview_checksum"] = manifest.overview_checksum;
+  const std::string text = document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
   write_text(get_history_directory(run_directory) / "manifest.xxh128",
-             write_history_json(run_directory, "manifest", document.dump() + "\n"));
+             write_history_json(run_directory, "manifest", text));
+}
+
+void store_write_progress(const std::filesystem::path& history_directory, const WriteProgress& progress) {
+  const std::filesystem::path path = history_directory / kWriteProgressPath;
+  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  write_text(temporary_path, nlohmann::json(progress).dump() + "\n");
+  rename(temporary_path, path);
+}
+
+std::optional<WriteProgress> read_write_progress(const std::filesystem::path& history_directory) {
+  const std::filesystem::path path = history_directory / kWriteProgressPath;
+  if (!exists(path)) return std::nullopt;
+  try {
+    return nlohmann::json::parse(read_evidence_file(path)).get<WriteProgress>();
+  } catch (const nlohmann::json::exception& error) {
+    throw EvidenceError("{}: {}", path.string(), error.what());
+  }
 }
 
 HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
@@ -68,6 +91,7 @@ HistoryManifest read_manifest(const std::filesystem::path& run_directory) {
     auto manifest = document.get<HistoryManifest>();
     manifest.event_log_checksums = document.value("event_log_checksums", manifest.event_log_checksums);
     manifest.findings_checksum = document.value("findings_checksum", "");
+    manifest.overview_checksum = document.value("overview_checksum", "");
     manifest.has_scaled_field_voltage = document.value("has_scaled_field_voltage", false);
     return manifest;
   } catch (const nlohmann::json::exception& error) {
@@ -81,6 +105,10 @@ std::filesystem::path get_history_directory(const std::filesystem::path& run_dir
 
 std::filesystem::path get_findings_path(const std::filesystem::path& run_directory) {
   return get_history_directory(run_directory) / "findings.cbor";
+}
+
+std::filesystem::path get_overview_path(const std::filesystem::path& run_directory) {
+  return get_history_directory(run_directory) / "overview.bin";
 }
 
 std::string write_history_json(const std::filesystem::path& run_directory, const std::string& name,

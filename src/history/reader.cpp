@@ -11,7 +11,6 @@
 namespace peerex {
 namespace {
 
-constexpr std::uint64_t kMaxSegmentBlockCount = 1 << 22;
 constexpr std::size_t kBlocksPerTask = 1024;
 
 bool try_read_at(const FileDescriptor& file, std::span<std::byte> bytes, std::uint64_t offset) {

@@ -60,36 +60,57 @@ bool is_abandoned(const std::filesystem::path& buffer_path) {
   return try_lock_file(file, LockMode::kShared, kLockTimeout) && fstat(file.get(), &status) == 0 && status.st_nlink > 0;
 }
 
+bool is_event_block(const BlockEntry& entry) { return entry.stream == get_stream_id<EventRow>(0); }
+
 class HistoryRecovery {
  public:
-  explicit HistoryRecovery(const std::filesystem::path& buffer_path) : buffers_(buffer_path, history_.damage) {}
+  explicit HistoryRecovery(const std::filesystem::path& buffer_path) { buffers_.emplace(buffer_path, history_.damage); }
 
-  /// Takes either the event stream's blocks or all others, because finish() copies the events to the main segments.
-  void add_segments(const std::filesystem::path& directory, bool selects_events) {
-    for (const std::filesystem::path& path : list_segments(directory)) {
-      std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
-      if (!records.empty()) history_.format_version = records[0].format_version;
-      const std::string content = exists(path) ? read_file(path) : "";
-      for (const IndexRecord& record : records)
-        has_last_block_ |= static_cast<std::uint32_t>(record.entry.checksum) == buffers_.get_last_block_checksum();
-      report_unindexed_blocks(get_index_log_path(path), std::as_bytes(std::span(content)), records);
-      remove_damaged_blocks(path, std::as_bytes(std::span(content)), records);
-      if (records.empty()) continue;
-      if (history_.segments.empty()) history_.window.start_ns = records[0].start_ns;
-      history_.segments.push_back({path.filename(), std::make_shared<FileDescriptor>(open_file(path, O_RDONLY))});
-      for (const IndexRecord& record : records) {
-        if ((record.entry.stream == get_stream_id<EventRow>(0)) != selects_events) continue;
-        history_.segments.back().index.push_back(record.entry);
-        last_entries_[record.entry.stream] = record.entry;
-        history_.written_end_ns = std::max(history_.written_end_ns, record.entry.last_time_ns);
+  HistoryRecovery(const std::filesystem::path& directory, WriteProgress progress) : progress_(std::move(progress)) {
+    history_.format_version = kRecoveryFormatVersion;
+    history_.complete_until_ns = progress_->complete_until_ns;
+    history_.window.start_ns = progress_->content.retained_from_ns;
+    history_.kept_intervals = progress_->content.kept_intervals;
+    for (const SegmentInfo& info : progress_->content.segments) {
+      try {
+        RecoveredSegment segment = open_closed_segment(directory, info);
+        std::erase_if(segment.index, is_event_block);
+        add_segment(std::move(segment));
+      } catch (const std::runtime_error& error) {
+        history_.damage.emplace_back(error.what());
       }
     }
   }
 
+  /// Takes either the event stream's blocks or all others, because finish() copies the events to the main segments.
+  void add_segments(const std::filesystem::path& directory, bool selects_events) {
+    for (const std::filesystem::path& path : list_segments(directory)) {
+      if (progress_ && !selects_events && path.filename() < progress_->next_file_name) continue;
+      std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
+      if (!records.empty()) history_.format_version = records[0].format_version;
+      const std::string content = exists(path) ? read_file(path) : "";
+      if (buffers_) {
+        for (const IndexRecord& record : records)
+          has_last_block_ |= static_cast<std::uint32_t>(record.entry.checksum) == buffers_->get_last_block_checksum();
+        report_unindexed_blocks(get_index_log_path(path), std::as_bytes(std::span(content)), records);
+      }
+      remove_damaged_blocks(path, std::as_bytes(std::span(content)), records);
+      if (records.empty()) continue;
+      if (history_.segments.empty() && !progress_) history_.window.start_ns = records[0].start_ns;
+      RecoveredSegment segment{path.filename(), std::make_shared<FileDescriptor>(open_file(path, O_RDONLY))};
+      for (const IndexRecord& record : records) {
+        if (is_event_block(record.entry) == selects_events) segment.index.push_back(record.entry);
+      }
+      add_segment(std::move(segment));
+    }
+  }
+
   RecoveredHistory take_history() {
-    if (buffers_.get_format_version() != 0) history_.format_version = buffers_.get_format_version();
-    history_.lacks_newest_blocks = buffers_.get_last_block_checksum() != 0 && !has_last_block_;
-    history_.segments.push_back(buffers_.make_segment(last_entries_));
+    if (buffers_) {
+      if (buffers_->get_format_version() != 0) history_.format_version = buffers_->get_format_version();
+      history_.lacks_newest_blocks = buffers_->get_last_block_checksum() != 0 && !has_last_block_;
+      history_.segments.push_back(buffers_->make_segment(last_entries_));
+    }
     for (const RecoveredSegment& segment : history_.segments) {
       for (const BlockEntry& entry : segment.index) {
         history_.window.end_ns = std::max(history_.window.end_ns, std::min(entry.last_time_ns, kNever - 1) + 1);
@@ -100,6 +121,14 @@ class HistoryRecovery {
   }
 
  private:
+  void add_segment(RecoveredSegment segment) {
+    for (const BlockEntry& entry : segment.index) {
+      last_entries_[entry.stream] = entry;
+      history_.written_end_ns = std::max(history_.written_end_ns, entry.last_time_ns);
+    }
+    history_.segments.push_back(std::move(segment));
+  }
+
   /// The writer logs a block before it frees the block's rows, so every block is in the log or in the buffers.
   void report_unindexed_blocks(const std::filesystem::path& log_path, ByteView segment,
                                std::span<const IndexRecord> records) {
@@ -109,7 +138,7 @@ class HistoryRecovery {
     for (std::size_t offset = 0, size = 1; offset < segment.size() && size != 0; offset += size) {
       const bool is_indexed = block_sizes.contains(offset);
       size = is_indexed ? block_sizes[offset] : find_block_size(segment.subspan(offset));
-      if (!is_indexed && size != 0 && !buffers_.has_block(compute_block_checksum(segment.subspan(offset, size))))
+      if (!is_indexed && size != 0 && !buffers_->has_block(compute_block_checksum(segment.subspan(offset, size))))
         ++block_count;
     }
     if (block_count == 0) return;
@@ -140,7 +169,9 @@ class HistoryRecovery {
   }
 
   RecoveredHistory history_{.window = {0, 0}};
-  BufferRecovery buffers_;
+  /// One of these two is set.
+  std::optional<BufferRecovery> buffers_;
+  std::optional<WriteProgress> progress_;
   std::map<StreamId, BlockEntry> last_entries_;
   bool has_last_block_ = false;
 };
@@ -174,7 +205,9 @@ RecoveredHistory recover_history(const std::filesystem::path& run_directory) try
   if (exists(buffer_path) && !is_abandoned(buffer_path)) {
     throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
   }
-  HistoryRecovery recovery(buffer_path);
+  std::optional<WriteProgress> progress = read_write_progress(get_history_directory(run_directory));
+  HistoryRecovery recovery = progress ? HistoryRecovery(get_history_directory(run_directory), std::move(*progress))
+                                      : HistoryRecovery(buffer_path);
   recovery.add_segments(get_history_directory(run_directory), false);
   recovery.add_segments(get_recovery_directory(run_directory), true);
   return recovery.take_history();

@@ -9,7 +9,7 @@
 #include "history/segment.h"
 #include "history/time_interval.h"
 
-// Reads a history that was written with HistoryOptions::is_recoverable and never finished. See docs/formats.md.
+// Reads a history that was never finished. See docs/formats.md.
 
 namespace peerex {
 
@@ -59,6 +59,10 @@ struct RecoveredHistory {
   std::vector<std::string> damage;
   /// No index log has the block that the buffer file names as the newest.
   bool lacks_newest_blocks = false;
+  /// Set unless the history was written with HistoryOptions::is_recoverable. Rows from this time on can be missing.
+  std::optional<TimeNs> complete_until_ns;
+  /// See HistoryContent.
+  std::vector<TimeInterval> kept_intervals;
   /// Of the buffer file or, if that is unreadable, of the index logs; 0 without either.
   std::uint32_t format_version = 0;
 };

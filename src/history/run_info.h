@@ -18,6 +18,11 @@ struct RunInfo {
   int process_count = 0;
   /// Merged into report.json; docs/formats.md lists the keys that report.html displays.
   nlohmann::json details = nlohmann::json::object();
+  /// The scenario's duration if a signal ended the run before it, and otherwise 0.
+  TimeNs planned_duration_ns = 0;
+  /// For the output of `peerex replay`: the directory of the original run, and the start of the replayed window.
+  std::string replayed_run{};
+  TimeNs replay_start_ns = 0;
 };
 
 }  // namespace peerex

@@ -79,7 +79,7 @@ StoredRun::StoredRun(const std::filesystem::path& run_directory, UnfinishedRun p
   if (manifest_->format_version < 3) scenario_.plant.timing.background_poll_us = 350;
   history_ = std::make_unique<HistoryReader>(get_history_directory(run_directory), manifest_->content.segments,
                                              manifest_->format_version);
-  window_ = {manifest_->content.retained_from_ns, manifest_->run.duration_ns};
+  window_ = {std::max(manifest_->content.retained_from_ns, manifest_->run.replay_start_ns), manifest_->run.duration_ns};
   validate_window(window_);
 }
 
@@ -143,6 +143,8 @@ void StoredRun::recover_run() try {
   RecoveredHistory history = recover_history(directory_);
   damage_ = history.damage;
   has_unchecked_rows_ = history.format_version < kRowChecksumFormatVersion;
+  complete_until_ns_ = history.complete_until_ns;
+  manifest_->content.kept_intervals = history.kept_intervals;
   // One release introduced both.
   manifest_->has_scaled_field_voltage = !has_unchecked_rows_;
   std::map<std::uint32_t, std::filesystem::path> paths = list_event_logs(directory_);
@@ -150,8 +152,9 @@ void StoredRun::recover_run() try {
   EventFileTexts texts;
   PlantConfig plant;
   for (const auto& [first_index, path] : paths) {
-    // Format version 1 has no checksums.
-    if (history.format_version > 1 || exists(get_event_checksum_path(directory_, first_index))) {
+    // Only a recoverable history has these checksums, from format version 2 on.
+    if ((history.format_version > 1 && !complete_until_ns_) ||
+        exists(get_event_checksum_path(directory_, first_index))) {
       if (const auto message = find_event_file_damage(directory_, first_index)) damage_.push_back(*message);
     }
     std::string& text = texts[first_index] = read_file(path);
@@ -210,6 +213,19 @@ RunDetails StoredRun::read_details() const {
 }
 
 std::string StoredRun::get_digest() const { return manifest_->content.digest.format_text(); }
+
+std::vector<TimeInterval> StoredRun::list_detailed_intervals() const {
+  std::vector<TimeInterval> intervals = manifest_->content.kept_intervals;
+  std::erase_if(intervals,
+                [&](TimeInterval interval) { return interval.start_ns < 0 || interval.end_ns > window_.start_ns; });
+  intervals.push_back(window_);
+  return intervals;
+}
+
+std::string StoredRun::read_overview() const {
+  const std::string& checksum = manifest_->overview_checksum;
+  return checksum.empty() ? "" : read_verified_file(get_overview_path(directory_), checksum);
+}
 
 bool StoredRun::has_later_rows() const { return window_.end_ns < manifest_->run.duration_ns; }
 

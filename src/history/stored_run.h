@@ -43,6 +43,8 @@ class StoredRun {
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
   /// A recovered run of an earlier release has no checksum of its buffered rows.
   [[nodiscard]] bool has_unchecked_rows() const { return has_unchecked_rows_; }
+  /// A recovered run can lack rows from this time on, which its writer still had in memory.
+  [[nodiscard]] std::optional<TimeNs> get_complete_until_ns() const { return complete_until_ns_; }
   /// For each damaged file of a recovered run, a message with its path, the cause and what is missing.
   [[nodiscard]] const std::vector<std::string>& get_damage() const { return damage_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
@@ -57,12 +59,16 @@ class StoredRun {
   [[nodiscard]] std::string get_digest() const;
   /// The plant time of which the history holds every row.
   [[nodiscard]] TimeInterval get_window() const { return window_; }
+  /// Returns the intervals of which the history holds every row, in time order. The last is get_window().
+  [[nodiscard]] std::vector<TimeInterval> list_detailed_intervals() const;
   /// Narrows get_window(), or restores it.
   void select_window(TimeInterval window) { window_ = window; }
   /// Returns whether the plant ran beyond the window's end.
   [[nodiscard]] bool has_later_rows() const;
   /// Returns the content of get_findings_path(), or an empty string if the run has none.
   [[nodiscard]] std::string read_findings() const;
+  /// Likewise for get_overview_path().
+  [[nodiscard]] std::string read_overview() const;
   /// False for a history of format version 1.
   [[nodiscard]] bool has_regulator_snapshots() const { return history_->get_format_version() > 1; }
   /// False for a history before format version 3.
@@ -85,6 +91,7 @@ class StoredRun {
   std::filesystem::path directory_;
   bool is_recovered_;
   bool has_unchecked_rows_ = false;
+  std::optional<TimeNs> complete_until_ns_;
   std::vector<std::string> damage_;
   std::unique_ptr<HistoryManifest> manifest_;
   Scenario scenario_;

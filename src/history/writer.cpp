@@ -48,7 +48,7 @@ void sync_evidence(const std::filesystem::path& run_directory) {
   const std::filesystem::path history_directory = get_history_directory(run_directory);
   sync_file(get_event_file_path(run_directory, 0));
   for (const auto& entry : std::filesystem::directory_iterator(history_directory)) {
-    if (entry.is_regular_file()) sync_file(entry);
+    if (entry.is_regular_file() && entry.path().extension() != kIndexLogExtension) sync_file(entry);
   }
   sync_directory(history_directory);
   sync_directory(run_directory);
@@ -65,51 +65,80 @@ class HistoryWriter::Implementation {
         buffers_(memory_ != nullptr
                      ? RowBuffers()
                      : RowBuffers(layout, options.is_recoverable ? get_row_buffer_path(run_directory) : "")),
-        streams_(layout.get_node_count() * kRowTypeCount) {
-    if (options.is_recoverable) restart_event_segments();
+        streams_(layout.get_node_count() * kRowTypeCount),
+        hashers_(streams_.size()) {
+    if (options.position != nullptr) {
+      for (const auto& [stream, hasher] : options.position->hashers)
+        hashers_.at(stream) = std::make_unique<StreamHasher>(hasher);
+      event_rows_ = options.position->event_rows;
+    }
+    if (memory_ == nullptr) restart_event_segments();
   }
 
   void start_block(StreamId stream, Cursor& cursor) {
-    const std::size_t row_size = get_row_size(stream);
-    std::size_t row_count = kMaxBlockRowCount;
     if (streams_[stream]) {
-      flush_full_lane(stream, cursor);
-    } else {
-      streams_[stream] = std::make_unique<Stream>();
-      const RowBuffers::Lane lane = buffers_.allocate_lane(stream);
-      streams_[stream]->rows = lane.rows;
-      streams_[stream]->crc32c = lane.crc32c;
-      streams_[stream]->spare_rows = lane.spare_rows;
-      streams_[stream]->hasher.add_bytes(get_bytes(stream));
-      row_count = get_first_block_row_count(lane.first_stream);
+      flush_buffered_rows(stream, cursor);
+      return reset_cursor(stream, cursor, kMaxBlockRowCount);
     }
-    cursor.next = streams_[stream]->rows;
-    cursor.end = cursor.next + row_count * kBufferLaneCount * row_size;
+    const RowBuffers::Lane lane = buffers_.allocate_lane(stream);
+    streams_[stream] = std::make_unique<Stream>(
+        Stream{lane.rows, lane.spare_rows, lane.crc32c, get_first_block_row_count(lane.first_stream)});
+    if (!hashers_[stream]) {
+      hashers_[stream] = std::make_unique<StreamHasher>();
+      hashers_[stream]->add_bytes(get_bytes(stream));
+    }
+    reset_cursor(stream, cursor, streams_[stream]->first_row_count);
+  }
+
+  void write_old_rows(HistoryWriter& writer, TimeNs time_ns) {
+    if (confirmation_.valid()) confirmation_.get();
+    for (StreamId id = 0; id < streams_.size(); ++id) {
+      const Stream* const stream = streams_[id].get();
+      Cursor& cursor = writer.get_cursor(id);
+      if (stream == nullptr || cursor.next == stream->rows || load_value<TimeNs>(stream->rows) >= time_ns) continue;
+      flush_buffered_rows(id, cursor);
+      reset_cursor(id, cursor, stream->first_row_count);
+    }
+    if (!flush_thread_) return segments_.confirm_rows(time_ns);
+    confirmation_ = boost::asio::post(*flush_thread_,
+                                      std::packaged_task<void()>([this, time_ns] { segments_.confirm_rows(time_ns); }));
+  }
+
+  void flush_streams(HistoryWriter& writer, int job_count) {
+    wait_for_flushes();
+    run_parallel_tasks(streams_.size(), std::min(job_count, kMaxFlushJobCount), [&](std::size_t stream) {
+      if (!streams_[stream]) return;
+      Cursor& cursor = writer.get_cursor(stream);
+      flush_lane(stream, {streams_[stream]->rows, cursor.next});
+      reset_cursor(stream, cursor, streams_[stream]->first_row_count);
+    });
+  }
+
+  HistoryPosition save_position(HistoryWriter& writer, int job_count) {
+    flush_streams(writer, job_count);
+    HistoryPosition position{segments_.end_segment(), {}, event_rows_};
+    for (StreamId stream = 0; stream < hashers_.size(); ++stream) {
+      if (hashers_[stream]) position.hashers.emplace(stream, *hashers_[stream]);
+    }
+    return position;
   }
 
   HistoryContent finish_streams(HistoryWriter& writer, int job_count) {
-    for (const std::unique_ptr<Stream>& stream : streams_) {
-      if (stream) stream->wait_for_flush();
-    }
     segments_.limit_deletion(0);
-    run_parallel_tasks(streams_.size(), std::min(job_count, kMaxFlushJobCount), [&](std::size_t stream) {
-      if (streams_[stream])
-        flush_lane(stream, {streams_[stream]->rows, std::exchange(writer.get_cursor(stream), {}).next});
-    });
-    HistoryContent content;
-    for (std::unique_ptr<Stream>& stream : streams_) {
-      if (stream) content.digest.add(std::exchange(stream, nullptr)->hasher.get_digest());
+    flush_streams(writer, job_count);
+    store_rows(kEventStream, get_event_bytes());
+    HistoryContent content = segments_.finish();
+    for (const std::unique_ptr<StreamHasher>& hasher : hashers_) {
+      if (hasher) content.digest.add(hasher->get_digest());
     }
-    store_rows(kEventStream, event_rows_);
-    content.segments = segments_.finish();
-    content.retained_from_ns = segments_.get_retention_state().retained_from_ns;
     return content;
   }
 
   RecoveredHistory take_snapshot(HistoryWriter& writer, TimeNs start_ns) {
+    wait_for_flushes();
     RecoveredHistory snapshot{.segments = segments_.open_segments(start_ns)};
     MemorySegment newest_rows;
-    write_blocks(newest_rows, kEventStream, event_rows_);
+    write_blocks(newest_rows, kEventStream, get_event_bytes());
     for (StreamId stream = 0; stream < streams_.size(); ++stream) {
       if (!streams_[stream]) continue;
       const ByteView lane(streams_[stream]->rows, writer.get_cursor(stream).next);
@@ -120,12 +149,7 @@ class HistoryWriter::Implementation {
   }
 
   void remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected) {
-    std::vector<std::byte> kept_rows;
-    for (std::size_t offset = 0; offset < event_rows_.size(); offset += sizeof(Timed<EventRow>)) {
-      const auto timed = load_value<Timed<EventRow>>(&event_rows_[offset]);
-      if (!is_selected(timed.row.event_index)) std::ranges::copy(get_bytes(timed), std::back_inserter(kept_rows));
-    }
-    event_rows_ = std::move(kept_rows);
+    std::erase_if(event_rows_, [&](const Timed<EventRow>& timed) { return is_selected(timed.row.event_index); });
     restart_event_segments();
   }
 
@@ -147,20 +171,35 @@ class HistoryWriter::Implementation {
     /// The flush thread may be reading these.
     std::byte* spare_rows = nullptr;
     std::uint32_t* crc32c = nullptr;
-    std::future<void> flush;
-    StreamHasher hasher;
+    /// Of the first block, and of each one that follows a flush of a partial block.
+    std::size_t first_row_count = 0;
+    std::future<void> flush{};
 
     void wait_for_flush() {
       if (flush.valid()) flush.get();
     }
   };
 
-  void restart_event_segments() {
-    event_segments_.emplace(get_recovery_directory(run_directory_), HistoryOptions{.is_recoverable = true});
-    write_blocks(*event_segments_, kEventStream, event_rows_);
+  void reset_cursor(StreamId stream, Cursor& cursor, std::size_t row_count) const {
+    cursor.next = streams_[stream]->rows;
+    cursor.end = cursor.next + row_count * kBufferLaneCount * get_row_size(stream);
   }
 
-  void flush_full_lane(StreamId id, const Cursor& cursor) {
+  void wait_for_flushes() {
+    for (const std::unique_ptr<Stream>& stream : streams_) {
+      if (stream) stream->wait_for_flush();
+    }
+    if (confirmation_.valid()) confirmation_.get();
+  }
+
+  [[nodiscard]] ByteView get_event_bytes() const { return std::as_bytes(std::span(event_rows_)); }
+
+  void restart_event_segments() {
+    event_segments_.emplace(get_recovery_directory(run_directory_), HistoryOptions{.is_recoverable = true});
+    write_blocks(*event_segments_, kEventStream, get_event_bytes());
+  }
+
+  void flush_buffered_rows(StreamId id, const Cursor& cursor) {
     Stream& stream = *streams_[id];
     const std::span lane(stream.rows, cursor.next);
     if (!flush_thread_) return flush_lane(id, lane);
@@ -172,9 +211,10 @@ class HistoryWriter::Implementation {
 
   void flush_lane(StreamId stream, std::span<std::byte> lane) {
     const ByteView rows = gather_rows(lane, get_row_size(stream));
-    streams_[stream]->hasher.add_bytes(rows);
+    hashers_[stream]->add_bytes(rows);
     if (stream == kEventStream) {
-      event_rows_.insert(event_rows_.end(), rows.begin(), rows.end());
+      for (std::size_t offset = 0; offset < rows.size(); offset += sizeof(Timed<EventRow>))
+        event_rows_.push_back(load_value<Timed<EventRow>>(&rows[offset]));
       if (event_segments_) write_blocks(*event_segments_, stream, rows);
     } else {
       store_rows(stream, rows);
@@ -209,9 +249,13 @@ class HistoryWriter::Implementation {
   MemoryHistory* memory_;
   RowBuffers buffers_;
   std::vector<std::unique_ptr<Stream>> streams_;
+  /// By stream. One can be from before a checkpoint, and have no Stream yet.
+  std::vector<std::unique_ptr<StreamHasher>> hashers_;
   /// Written last, out of the reach of retention: a fault that began before the retained window can still be active.
   /// They take less memory than the scenario's own list of events.
-  std::vector<std::byte> event_rows_;
+  std::vector<Timed<EventRow>> event_rows_;
+  /// The last call of SegmentWriter::confirm_rows() on the flush thread.
+  std::future<void> confirmation_;
   std::optional<boost::asio::thread_pool> flush_thread_;
 };
 
@@ -234,6 +278,25 @@ void HistoryWriter::start_flush_thread() { implementation_->start_flush_thread()
 void HistoryWriter::populate_buffers() { implementation_->populate_buffers(); }
 
 bool HistoryWriter::is_recoverable() const { return implementation_->is_recoverable(); }
+
+void HistoryWriter::write_old_rows(TimeNs time_ns) {
+  if (!is_recoverable()) implementation_->write_old_rows(*this, time_ns);
+}
+
+void HistoryWriter::end_segment(int job_count) {
+  implementation_->flush_streams(*this, job_count);
+  implementation_->get_segments().end_segment();
+}
+
+HistoryPosition HistoryWriter::save_position(int job_count) { return implementation_->save_position(*this, job_count); }
+
+void HistoryWriter::pin_segments(std::set<std::string> file_names) {
+  implementation_->get_segments().pin_segments(std::move(file_names));
+}
+
+void HistoryWriter::keep_detail(TimeInterval interval, int priority) {
+  implementation_->get_segments().keep_detail(interval, priority);
+}
 
 void HistoryWriter::limit_deletion(TimeNs time_ns) { implementation_->get_segments().limit_deletion(time_ns); }
 
@@ -258,16 +321,19 @@ HistoryDigest HistoryWriter::finish_in_memory(int job_count) {
 
 std::string HistoryWriter::finish(RunInfo info, int job_count) {
   const std::filesystem::path& run_directory = implementation_->get_run_directory();
-  HistoryManifest manifest{.run = {info.runtime, info.clock, info.duration_ns, info.process_count},
+  nlohmann::json details = std::exchange(info.details, nlohmann::json::object());
+  HistoryManifest manifest{.run = std::move(info),
                            .scenario_checksum = compute_checksum_text(read_file(run_directory / "replay.toml"))};
   for (const auto& [first_index, path] : list_event_logs(run_directory))
     manifest.event_log_checksums[first_index] = compute_checksum_text(read_file(path));
   if (const std::filesystem::path path = get_findings_path(run_directory); exists(path))
     manifest.findings_checksum = compute_checksum_text(read_file(path));
+  if (const std::filesystem::path path = get_overview_path(run_directory); exists(path))
+    manifest.overview_checksum = compute_checksum_text(read_file(path));
   run_parallel_tasks({[&] { manifest.content = implementation_->finish_streams(*this, job_count); },
                       [&] {
                         manifest.details_checksum = write_history_json(
-                            run_directory, "details", format_run_details(std::move(info.details), job_count));
+                            run_directory, "details", format_run_details(std::move(details), job_count));
                       }},
                      job_count);
   write_manifest(run_directory, manifest);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,11 +13,13 @@
 #include "config/layout.h"
 #include "core/prefetch.h"
 #include "history/stream.h"
+#include "history/time_interval.h"
 
 namespace peerex {
 
 class MemoryHistory;
 struct HistoryDigest;
+struct HistoryPosition;
 struct RecoveredHistory;
 struct RunInfo;
 
@@ -26,12 +29,14 @@ struct HistoryOptions {
   /// If not 0, the oldest closed segments are deleted while together they exceed this size, within the limit of
   /// HistoryWriter::limit_deletion(). Retention deletes no EventRow.
   std::uint64_t retention_bytes = 0;
-  /// Every appended row survives SIGKILL; see recovery.h. It is off because the buffers then have no huge pages, and
-  /// a scenario can be run again. Turn it on for a run that cannot (journal/killed-run-history.md).
-  /// Rows that the disk refuses then stay in memory, and only finish() throws.
+  /// Every appended row survives SIGKILL, without write_old_rows(); see recovery.h. It is off because the buffers then
+  /// have no huge pages, and a scenario can be run again. Turn it on for a run that cannot
+  /// (journal/killed-run-history.md). Rows that the disk refuses then stay in memory, and only finish() throws.
   bool is_recoverable = false;
   /// If set, it receives the rows, no file is written, and the other options must have their defaults.
   MemoryHistory* memory = nullptr;
+  /// If set, the writer continues from there. Its segments must exist, and the files that were written later must not.
+  const HistoryPosition* position = nullptr;
 };
 
 struct RetentionState {
@@ -86,14 +91,25 @@ class HistoryWriter {
 
   [[nodiscard]] bool is_recoverable() const;
 
-  // No append() may be in progress during the next five calls, which require a recoverable history.
+  // No append() may be in progress during the calls below, which require a history in files.
 
+  /// Makes the rows before `time_ns` survive SIGKILL. They must all have been appended.
+  void write_old_rows(TimeNs time_ns);
+  /// Writes every row, and closes the segment. No file is synced.
+  void end_segment(int job_count);
+  /// Calls end_segment() first.
+  [[nodiscard]] HistoryPosition save_position(int job_count);
+  /// Retention leaves the files of these segments, and deletes those that only an earlier call has protected.
+  void pin_segments(std::set<std::string> file_names);
+  /// Retention spares the closed segments with rows in `interval`, as far as such segments fit in half of its limit.
+  /// It prefers a higher `priority`, which is positive, and then the older segment.
+  void keep_detail(TimeInterval interval, int priority);
   /// Retention deletes no row at or after `time_ns`.
   void limit_deletion(TimeNs time_ns);
   [[nodiscard]] RetentionState get_retention_state() const;
   /// Returns every row so far from `start_ns` on, and all EventRows. Later appends and deletions do not affect it.
   [[nodiscard]] RecoveredHistory take_snapshot(TimeNs start_ns);
-  /// Deletes the EventRows whose event_index is selected. The digest still covers them.
+  /// Deletes the EventRows whose event_index is selected, from a recoverable history. The digest still covers them.
   void remove_event_rows(const std::function<bool(std::uint32_t)>& is_selected);
   /// Returns why a part of the history is only in memory, or an empty string.
   [[nodiscard]] const std::string& get_write_error() const;

@@ -6,8 +6,8 @@
 #include <ranges>
 #include <set>
 
+#include "checker/checker.h"
 #include "history/run_info.h"
-
 #include "report/realtime_report.h"
 
 namespace peerex {
@@ -86,9 +86,9 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
-constexpr auto kPermanentCauses =
-    std::to_array<std::string_view>({kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
-                                     kEventNotStartedText, kCascadeDeviationText, kOpenLoopText});
+constexpr auto kPermanentCauses = std::to_array<std::string_view>(
+    {kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
+     kEventNotStartedText, kCascadeDeviationText, kOpenLoopText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 
@@ -232,6 +232,8 @@ std::string describe_violation(const Violation& violation) {
 
 std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result) {
   std::vector<std::string> notes;
+  if (const TimeNs planned_ns = run.get_info().planned_duration_ns; planned_ns != 0)
+    notes.push_back("Not run, because the run was interrupted: " + describe_interval(result.duration_ns, planned_ns));
   if (result.judged_from_ns > 0) {
     notes.push_back("Not judged, because retention deleted its history: " +
                     describe_interval(0, result.judged_from_ns));

@@ -12,6 +12,7 @@
 #include "core/diagnostic.h"
 #include "core/disk_watchdog.h"
 #include "core/error.h"
+#include "core/shared_value.h"
 #include "history/checksum.h"
 
 namespace peerex {
@@ -20,6 +21,8 @@ namespace {
 constexpr TimeNs kPollTimeoutNs = 10 * kMillisecond;
 /// How often one host recomputes a station whose simulator has failed on it.
 constexpr int kMaxRetryCount = 2;
+/// No station is this many exchanges ahead of one that has not been published yet.
+constexpr int kMaxLeadExchangeCount = 4;
 constexpr int kProbesPerDiskTimeout = 15;
 /// Fits an MTU of 576 instead of 1,500. A path that drops a datagram for its size also drops each repetition.
 constexpr std::size_t kMaxRunDatagramSize = HostNetwork::kMaxDatagramSize - (1500 - 576);
@@ -318,8 +321,18 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
   }
   RunOptions claimed_options = options;
   claimed_options.existing_run = ExistingRun::kClaimed;
+  // The stations have processes of their own, and must end at the same plant time.
+  const auto stop_time_ns = make_process_shared<std::atomic<TimeNs>>();
+  *stop_time_ns = kNever;
+  claimed_options.is_interrupted = [stop_time_ns](TimeNs time_ns) { return time_ns >= *stop_time_ns; };
+  HostRunOptions polling_options = host_options;
+  polling_options.on_progress = [&](TimeNs time_ns) {
+    host_options.on_progress(time_ns);
+    if (*stop_time_ns == kNever && options.is_interrupted(time_ns))
+      *stop_time_ns = time_ns + kMaxLeadExchangeCount * get_exchange_interval_ns(scenario.plant);
+  };
 
-  std::optional<HostRun> run(std::in_place, scenario, claimed_options, host_options, placement, self, directory);
+  std::optional<HostRun> run(std::in_place, scenario, claimed_options, polling_options, placement, self, directory);
   const RunState state = run->run_to_end();
   const double wall_s = run->get_wall_s();
   const std::optional<std::string> input_error = run->get_input_error();

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "config/schedule.h"
+#include "core/shared_value.h"
 #include "nodes/factory/factory.h"
 
 namespace peerex {
@@ -24,12 +25,13 @@ RealtimeContext::RealtimeContext(const Scenario& plant_scenario, const RunOption
       processes(scenario.plant.layout),
       cycle_ns(from_us(scenario.plant.timing.cycle_us)),
       start_ns(scenario.start == StartMode::kSteady ? -kWarmUpCycleCount * cycle_ns : 0),
-      stop_ns(scenario.duration_ns + kDrainCycleCount * cycle_ns),
+      stop_ns(make_process_shared<std::atomic<TimeNs>>()),
       cpus(scenario.plant, host_processes, options.job_count),
       ports(processes.get_child_count(), datagram_batch_size),
       machines(scenario.plant, clock),
       released_events(scenario.events.size()),
       disk_queues(scenario.plant.layout) {
+  set_end(scenario.duration_ns);
   const std::size_t node_ring_bytes = std::clamp(kNodeRingBudgetBytes / scenario.plant.layout.get_node_count(),
                                                  2 * EvidenceRing::kReservedBytes, kMaxNodeRingBytes);
   for (ProcessIndex process = 0; process < processes.get_child_count(); ++process) {
@@ -37,6 +39,8 @@ RealtimeContext::RealtimeContext(const Scenario& plant_scenario, const RunOption
                        (process == processes.get_physics_process() ? scenario.plant.units.size() : 1));
   }
 }
+
+void RealtimeContext::set_end(TimeNs end_ns) const { *stop_ns = end_ns + kDrainCycleCount * cycle_ns; }
 
 EvidenceRing& RealtimeContext::finish_boot(ProcessIndex process, RealtimePriority priority) {
   EvidenceRing& ring = rings[process];

@@ -20,6 +20,9 @@ struct RealtimeContext {
   /// A child calls it once it is initialised. Returns the child's ring when the clock runs.
   EvidenceRing& finish_boot(ProcessIndex process, RealtimePriority priority);
 
+  /// Makes this host's processes finish a few cycles after `end_ns`.
+  void set_end(TimeNs end_ns) const;
+
   const Scenario& scenario;
   FlowTable flows;
   HostEnvironment environment;
@@ -28,7 +31,7 @@ struct RealtimeContext {
   /// The start of the warm-up, if there is one.
   TimeNs start_ns;
   /// The plant runs a few cycles beyond the scenario's duration, so that its last messages are received.
-  TimeNs stop_ns;
+  std::shared_ptr<std::atomic<TimeNs>> stop_ns;
   CpuPlan cpus;
   PlantClock clock;
   PortDirectory ports;

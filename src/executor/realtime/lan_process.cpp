@@ -56,11 +56,11 @@ class LanProcess {
     PlantSocket sending_socket(context_.ports);
     TimeNs next_drain_ns = -kNever;
     TransmitQueue::Task task;
-    for (TimeNs next_poll_ns = context_.start_ns; next_poll_ns <= context_.stop_ns;) {
+    for (TimeNs next_poll_ns = context_.start_ns; next_poll_ns <= *context_.stop_ns;) {
       // A thread that slept on a mutex would take longer to wake than the lock is held.
       while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
       const TimeNs now_ns = context_.clock.get_time_ns();
-      if (now_ns >= get_next_poll_ns()) poll_lan(std::min(now_ns, context_.stop_ns));
+      if (now_ns >= get_next_poll_ns()) poll_lan(std::min<TimeNs>(now_ns, *context_.stop_ns));
       task = transmit_queue_.take_task(now_ns);
       next_poll_ns = get_next_poll_ns();
       is_locked_.store(false, std::memory_order_release);

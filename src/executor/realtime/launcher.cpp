@@ -23,22 +23,30 @@ class Launcher {
         recorder_(context, history_, log_),
         injector_(context, hosts_, history_, log_, recorder_) {}
 
-  void run_plant(double speed, const std::function<void(TimeNs)>& on_progress) {
+  /// Returns the duration of the run.
+  TimeNs run_plant(double speed, const std::function<void(TimeNs)>& on_progress,
+                   const std::function<bool(TimeNs)>& is_interrupted) {
+    TimeNs end_ns = context_.scenario.duration_ns;
     wait_for_processes(&RunRecorder::has_booted);
     const TimeNs warm_up_ns = std::llround(static_cast<double>(-context_.start_ns) / speed);
     hosts_.start_clock({read_host_clock() + kStartDelayNs + warm_up_ns, speed});
     const PlantClock& clock = context_.clock;
-    for (TimeNs now_ns = -kNever; now_ns < context_.stop_ns;) {
+    for (TimeNs now_ns = -kNever; now_ns < *context_.stop_ns;) {
       now_ns = clock.get_time_ns();
       injector_.apply_events(now_ns);
       hosts_.poll_hosts(injector_);
       recorder_.write_deliveries(now_ns);
       on_progress(now_ns);
+      if (is_interrupted(now_ns)) {
+        end_ns = std::min(end_ns, (std::max<TimeNs>(now_ns, 0) / context_.cycle_ns + 1) * context_.cycle_ns);
+        context_.set_end(end_ns);
+      }
       clock.sleep_until(std::min(injector_.get_next_time_ns(), now_ns + clock.to_plant_duration(kReportIntervalNs)));
     }
     // Without every step of the physics there is no verdict, so a stop from outside ends here.
     hosts_.execute_command({ProcessCommand::Action::kResume, context_.processes.get_physics_process()});
     wait_for_processes(&RunRecorder::has_finished);
+    return end_ns;
   }
 
   void finish_history(RunInfo info) {
@@ -95,7 +103,8 @@ void record_run(const Scenario& scenario, const RunOptions& options, HostNetwork
   info.details["realtime"]["speed"] = speed;
   info.details["metrics"]["latency_bound_us"] = analysis.get_latency_bound_us();
   Launcher launcher(context, options, network);
-  launcher.run_plant(speed, on_progress);
+  info.duration_ns = launcher.run_plant(speed, on_progress, options.is_interrupted);
+  if (info.duration_ns < scenario.duration_ns) info.planned_duration_ns = scenario.duration_ns;
   launcher.finish_history(std::move(info));
 }
 

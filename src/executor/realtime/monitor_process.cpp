@@ -21,7 +21,7 @@ void probe_cpu(const RealtimeContext& context, int cpu, EvidenceRing& ring, std:
   enter_realtime_scheduling(cpu, RealtimePriority::kStallProbe);
   const PlantClock& clock = context.clock;
   const TimeNs interval_ns = std::max(context.cycle_ns / kProbesPerCycle, clock.to_plant_duration(kMinProbeIntervalNs));
-  for (TimeNs now_ns = clock.get_time_ns(); now_ns < context.stop_ns && !stop_token.stop_requested();) {
+  for (TimeNs now_ns = clock.get_time_ns(); now_ns < *context.stop_ns && !stop_token.stop_requested();) {
     const TimeNs due_ns = now_ns + interval_ns;
     clock.sleep_until(due_ns);
     now_ns = clock.get_time_ns();
@@ -46,7 +46,7 @@ void poll_while_idle(const RealtimeContext& context, int cpu, const std::stop_to
   const sched_param parameters{};
   if (sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
   pin_thread(cpu);
-  while (context.clock.get_time_ns() < context.stop_ns && !stop_token.stop_requested()) {
+  while (context.clock.get_time_ns() < *context.stop_ns && !stop_token.stop_requested()) {
   }
 }
 

@@ -104,7 +104,7 @@ class NodeProcess {
     lateness_ns_ = 0;
     arrival_count_ = 0;
     ring_.wait_for_space();
-    while (timer_.get_latch_ns() < context_.stop_ns) {
+    while (timer_.get_latch_ns() < *context_.stop_ns) {
       apply_events(timer_.get_latch_ns());
       for (int index = 0; index < wake_policy_.max_wake_count; ++index) {
         receive_at(timer_.get_latch_ns() - wake_policy_.first_lead_ns + index * wake_policy_.interval_ns);

@@ -20,7 +20,7 @@ class PhysicsProcess {
   void run_steps() {
     context_.finish_boot(context_.processes.get_physics_process(), RealtimePriority::kInfrastructure);
     const TimeNs last_phase_ns = get_unit_phase_ns(plant_, plant_.layout.unit_count - 1);
-    for (; step_ * context_.cycle_ns <= context_.stop_ns; ++step_) {
+    for (; step_ * context_.cycle_ns <= *context_.stop_ns; ++step_) {
       ring_.wait_for_space();
       context_.clock.sleep_until((step_ - 1) * context_.cycle_ns + last_phase_ns);
       schedule_events();

@@ -1,7 +1,6 @@
 #include "operator/runner/plant_run.h"
 
 #include <atomic>
-#include <csignal>
 
 #include "config/schedule.h"
 #include "core/error.h"
@@ -22,8 +21,6 @@ namespace {
 constexpr Cycle kUnarchivedIndexPeriodCycles = 250;
 /// Leaves centuries of cycles below the range of timing.first_cycle, which each replay.toml must keep.
 constexpr Cycle kMaxFirstCycle = 900'000'000'000'000;
-
-std::atomic<bool> is_signalled = false;
 
 /// Prints the verdict of a run whose history or reports could not be stored.
 void report_unstored_run(const CheckResult& result, const std::system_error& error) {
@@ -102,12 +99,6 @@ void set_running_plant_options(const FrontEndOptions& front_end, const TimingCon
     return is_gateway ? create_serving_gateway(context, front_end) : create_node(context);
   };
 }
-
-void install_stop_handlers() {
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { is_signalled = true; });
-}
-
-bool has_stop_signal() { return is_signalled; }
 
 void try_write(const RunOptions& options, const std::function<void()>& write) try {
   write();

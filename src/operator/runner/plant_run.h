@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/stop_signal.h"
 #include "operator/gateway/serving_gateway.h"
 #include "operator/plant/plant_directory.h"
 #include "operator/runner/history_checker.h"
@@ -48,10 +49,6 @@ void rename_request_ids(Scenario& scenario);
 [[nodiscard]] Cycle get_clock_cycle(const TimingConfig& timing);
 /// Sets the options that every running plant has. `front_end` outlives the run.
 void set_running_plant_options(const FrontEndOptions& front_end, const TimingConfig& timing, RunOptions& options);
-
-/// Makes SIGINT and SIGTERM end every run, and has_stop_signal() return true.
-void install_stop_handlers();
-[[nodiscard]] bool has_stop_signal();
 
 /// Calls `write`, and warns of the first failure in this process. A full or failing disk must not stop the plant.
 void try_write(const RunOptions& options, const std::function<void()>& write);

@@ -23,6 +23,24 @@ namespace {
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
 
+/// Limits the rows that SIGKILL can lose to those of the last two intervals.
+class RowWriteTimer {
+ public:
+  void write_old_rows(SimulationControl& control) {
+    constexpr std::chrono::milliseconds kInterval{500};
+    // The row of a message is appended once it has arrived or is lost.
+    constexpr TimeNs kRowDelayNs = 50 * kMillisecond;
+    const auto now = std::chrono::steady_clock::now();
+    if (now - last_time_ < kInterval) return;
+    last_time_ = now;
+    control.get_history().write_old_rows(std::exchange(limit_ns_, control.get_time_ns() - kRowDelayNs));
+  }
+
+ private:
+  std::chrono::steady_clock::time_point last_time_ = std::chrono::steady_clock::now();
+  TimeNs limit_ns_ = 0;
+};
+
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
   return {{"speed", speed},
           {"lag_p50_us", to_us(lags.get_quantile(0.5))},
@@ -80,6 +98,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
   }
   std::set<NodeId> reported_nodes;
+  RowWriteTimer row_timer;
   NetworkMonitor network_monitor(plant, flows, options);
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_lans(control);
@@ -95,6 +114,8 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
     }
     network_monitor.collect_events();
     options.simulation.on_cycle(control);
+    row_timer.write_old_rows(control);
+    if (options.is_interrupted(control.get_time_ns())) control.request_stop();
   };
   simulation.on_finish = [&](SimulationControl& control) {
     for (Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes)) {
@@ -126,6 +147,8 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
         deletion.get();
       });
   info.duration_ns = result.duration_ns;
+  if (result.duration_ns < scenario.duration_ns && options.is_interrupted(result.duration_ns))
+    info.planned_duration_ns = scenario.duration_ns;
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result.step_times);
   info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct},

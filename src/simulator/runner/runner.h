@@ -44,6 +44,8 @@ struct RunOptions {
   std::function<void(const CheckResult&)> on_result;
   /// Ends a run that waits for other hosts.
   std::stop_token stop;
+  /// Polled with the plant time. Once it returns true, the run ends early, and its verdict is never `pass`.
+  std::function<bool(TimeNs)> is_interrupted = [](TimeNs) { return false; };
 
   /// Optional; changes the number of workers or their first nodes.
   std::function<void(WorkerAssignment&)> edit_assignment;

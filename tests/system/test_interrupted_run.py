@@ -1,0 +1,99 @@
+"""A run that a signal ends keeps its evidence, and never passes."""
+
+import csv
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from background import kill_host, read_report, start_peerex, wait_for_exit
+from program import run_peerex, wait_until, write_scenario
+
+ENDLESS_SCENARIO = """
+duration_ms = 3600000
+plant.unit_count = 2
+[[event]]
+at_ms = 20
+type = "setpoint"
+target = "u01"
+value_pu = 1.001
+"""
+BREACH = '[[event]]\nat_ms = 30\ntype = "crash"\ntarget = "u02.c*"\n'
+
+
+def wait_for_rows(run_directory="run"):
+    """Returns once the run has written blocks of its history, which takes some hundred cycles."""
+    path = Path(run_directory, "history/main-000000.segment")
+    wait_until(lambda: path.exists() and path.stat().st_size > 0)
+
+
+def export_rows(run_directory, table, *options):
+    return list(csv.DictReader(run_peerex("export", run_directory, table, *options).stdout.splitlines()))
+
+
+@pytest.mark.parametrize("runtime, stop_signal", [("lockstep", signal.SIGINT), ("inprocess", signal.SIGTERM)])
+def test_signal_to_the_process_group_gives_an_undecided_report(runtime, stop_signal):
+    scenario = write_scenario(ENDLESS_SCENARIO)
+    with start_peerex("run", scenario, "--output", "run", "--runtime", runtime, "--jobs", 2) as process:
+        wait_for_rows()
+        os.killpg(process.pid, stop_signal)
+        assert "Verdict: undecided (the run was interrupted" in wait_for_exit(process, 3)
+    report = read_report("run")
+    assert {part["verdict"] for part in [report, *report["promises"].values(), *report["units"].values()]} == {
+        "undecided"
+    }
+    assert [event["type"] for event in report["events"]] == ["setpoint"]
+    assert len(export_rows("run", "machines", "--unit", "u01")) == report["plant_ms"]
+    assert "the run was interrupted" in run_peerex("check", "run", expected_status=3).stdout
+    assert read_report("run") == report
+
+
+def test_interrupted_run_reports_its_breach():
+    with start_peerex("run", write_scenario(ENDLESS_SCENARIO + BREACH), "--output", "run", "--jobs", 2) as process:
+        wait_for_rows()
+        process.send_signal(signal.SIGINT)
+        assert "Not run, because the run was interrupted" in wait_for_exit(process, 1)
+    assert read_report("run")["verdict"] == "outside"
+
+
+def test_interrupted_cascade_ends_all_stations_together():
+    scenario = write_scenario("plant.station_count = 2\n" + ENDLESS_SCENARIO.split("[[event]]")[0])
+    with start_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", "--jobs", 2) as process:
+        wait_for_rows("run/stations/s2")
+        os.killpg(process.pid, signal.SIGINT)
+        assert "Verdict: undecided (the run was interrupted" in wait_for_exit(process, 3)
+    first, second = (read_report(f"run/stations/{name}") for name in ("s1", "s2"))
+    assert first["plant_ms"] == second["plant_ms"]
+    assert "the run was interrupted" in run_peerex("check", "run", expected_status=3).stdout
+
+
+def test_interrupted_realtime_run_gives_a_report():
+    arguments = ["--output", "run", "--runtime", "realtime", "--speed", 0.1, "--set", "plant.unit_count=1"]
+    with start_peerex("run", write_scenario(ENDLESS_SCENARIO), *arguments) as process:
+        wait_for_rows()
+        os.killpg(process.pid, signal.SIGINT)
+        output = process.communicate(timeout=120)[0]
+    # A busy host can breach a deadline.
+    assert process.returncode in (1, 3) and "Not run, because the run was interrupted" in output, output
+    assert len(export_rows("run", "machines")) == read_report("run")["plant_ms"]
+
+
+@pytest.mark.parametrize("job_count", [1, 8])
+def test_export_reads_a_killed_run(job_count):
+    scenario = write_scenario(ENDLESS_SCENARIO)
+    options = ["--runtime", "inprocess", "--jobs", job_count, "--set", "plant.unit_count=8"]
+    with start_peerex("run", scenario, "--output", "run", "--speed", 1, *options) as process:
+        wait_for_rows()
+        wait_until(lambda: export_rows("run", "setpoints"))
+        kill_host(process)
+    message = run_peerex("export", "run", "events").stderr
+    assert "the run did not finish" in message
+    end_ms = int(float(re.search(r"rows after (\S+) ms can be missing", message)[1]))
+    assert end_ms > 20
+    run_peerex("run", scenario, "--output", "whole", "--set", f"duration_ms={end_ms + 500}", *options)
+    for table in ("machines", "bridges", "deliveries", "events"):
+        expected_rows = export_rows("whole", table, "--to-ms", end_ms, "--unit", "u01")
+        assert expected_rows and export_rows("run", table, "--to-ms", end_ms, "--unit", "u01") == expected_rows
+    assert "did not finish" in run_peerex("check", "run", expected_status=3).stdout
