@@ -110,10 +110,28 @@ void BatchRun::run_tasks(IsolatedTasks& tasks, bool is_timed) {
     save_time =
         poll_time + std::max<Clock::duration>(kMinSaveInterval, kSaveIntervalFactor * (Clock::now() - poll_time));
   };
+  tasks.on_repetition = [&](int, const TaskResult& result) {
+    options_.on_warning(fmt::format("a worker ended without a result ({}); repeating its task",
+                                    result.text.substr(0, result.text.find('\n'))));
+  };
+  tasks.on_result = [&, on_result = std::move(tasks.on_result)](int index, const TaskResult& result) {
+    if (result.status != TaskStatus::kInterrupted) return on_result(index, result);
+    has_interrupted_task_ = true;
+    options_.on_warning(
+        fmt::format("the workers of one task were killed or stopped {} times ({}), and it stays unfinished; if memory "
+                    "ran out, repeat the command with --resume and fewer --jobs",
+                    kMaxInterruptionCount, result.text));
+  };
   run_isolated_tasks(tasks);
 }
 
-void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) const {
+void BatchRun::mark_unfinished(int index) {
+  document_.finished_tasks = document_.finished_tasks.subtract_set({index, index});
+  document_.is_complete = false;
+}
+
+void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) {
+  obsolete_paths_.erase(path);
   create_directories((options_.output_directory / path).parent_path());
   replace_file(options_.output_directory / path, text);
 }
@@ -121,14 +139,15 @@ void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) 
 void BatchRun::save_document() {
   document_.results = format_results_();
   write_document(options_.output_directory, document_);
+  for (const fs::path& path : std::exchange(obsolete_paths_, {})) remove(options_.output_directory / path);
 }
 
 BatchDocument BatchRun::finish_batch(bool is_complete,
                                      const std::function<std::string(const BatchDocument&)>& format_page) {
-  document_.is_complete = is_complete;
+  document_.is_complete = is_complete && !has_interrupted_task_;
   document_.results = format_results_();
   replace_file(get_page_path(options_.output_directory, document_.kind), format_page(document_));
-  write_document(options_.output_directory, document_);
+  save_document();
   return document_;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "batch/batch_document.h"
 #include "batch/isolated_tasks.h"
 
@@ -44,12 +46,15 @@ class BatchRun {
   void set_result_source(std::function<BatchJson()> format_results) { format_results_ = std::move(format_results); }
 
   /// Sets job_count and timeout_s of `tasks`, extends its on_poll, and runs it. Their time counts in wall_s if
-  /// `is_timed`.
+  /// `is_timed`. on_result never gets kInterrupted: such a task stays unfinished, and so does the batch.
   void run_tasks(IsolatedTasks& tasks, bool is_timed = true);
   void mark_finished(int first_index, int last_index) { document_.finished_tasks.add_range(first_index, last_index); }
   void mark_finished(int index) { mark_finished(index, index); }
+  void mark_unfinished(int index);
   /// Writes a file below the batch's scenario directory. `path` is relative to the output directory.
-  void write_scenario_file(const std::filesystem::path& path, std::string_view text) const;
+  void write_scenario_file(const std::filesystem::path& path, std::string_view text);
+  /// Deletes the file once the stored document no longer names it, unless it has been written again by then.
+  void remove_scenario_file(const std::filesystem::path& path) { obsolete_paths_.insert(path); }
 
   void save_document();
   /// Writes the page and then the final document, which it returns.
@@ -60,6 +65,8 @@ class BatchRun {
   FileDescriptor lock_;
   BatchDocument document_;
   std::function<BatchJson()> format_results_;
+  std::set<std::filesystem::path> obsolete_paths_;
+  bool has_interrupted_task_ = false;
 };
 
 /// Lowers options.job_count to the number of runs of `run_bytes` that the memory holds, and warns if it does.

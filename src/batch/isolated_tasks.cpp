@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "batch/job_memory.h"
@@ -13,6 +14,8 @@ namespace peerex {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{250};
+/// A task is deterministic, so its own crash or hang repeats.
+constexpr int kMaxFailureCount = 2;
 
 [[noreturn]] void run_worker(const IsolatedTasks& tasks, TaskContext context) {
   try {
@@ -51,13 +54,24 @@ class WorkerProcesses {
   [[nodiscard]] std::vector<std::pair<int, TaskResult>> poll_workers() {
     auto results = TaskProcess::poll_processes(workers_, kPollInterval, tasks_.timeout_s, tasks_.on_message);
     for (const auto& [index, result] : results) busy_job_count_ -= job_counts_.extract(index).mapped();
+    std::erase_if(results, [this](const auto& entry) { return queue_repetition(entry.first, entry.second); });
     return results;
   }
 
  private:
+  /// Returns false if `result` is the task's final one.
+  bool queue_repetition(int index, const TaskResult& result) {
+    const int max_count = result.status == TaskStatus::kInterrupted ? kMaxInterruptionCount : kMaxFailureCount;
+    if (result.status == TaskStatus::kCompleted || ++failure_counts_[{index, result.status}] == max_count) return false;
+    repeated_tasks_.push_back(index);
+    tasks_.on_repetition(index, result);
+    return true;
+  }
+
   void start_task(TaskProcess& worker, std::atomic<int>& job_share) {
-    if (worker.has_task() || started_count_ == tasks_.task_count) return;
-    const int index = tasks_.select_task(started_count_);
+    const bool is_repetition = !repeated_tasks_.empty();
+    if (worker.has_task() || (!is_repetition && started_count_ == tasks_.task_count)) return;
+    const int index = is_repetition ? repeated_tasks_.front() : tasks_.select_task(started_count_);
     const int job_count = tasks_.count_jobs(index);
     if (has_task() && busy_job_count_ + job_count > tasks_.job_count) return;
     job_share = 1;
@@ -66,7 +80,11 @@ class WorkerProcesses {
         run_worker(tasks_, {std::move(*channel), job_share});
     }
     worker.start_task(index);
-    ++started_count_;
+    if (is_repetition) {
+      repeated_tasks_.pop_front();
+    } else {
+      ++started_count_;
+    }
     busy_job_count_ += job_counts_[index] = job_count;
   }
 
@@ -75,6 +93,9 @@ class WorkerProcesses {
   SharedMemory job_shares_;
   /// Of the running tasks, by index.
   std::map<int, int> job_counts_;
+  /// The attempts that did not complete, by task index and status.
+  std::map<std::pair<int, TaskStatus>, int> failure_counts_;
+  std::deque<int> repeated_tasks_;
   int busy_job_count_ = 0;
   int started_count_ = 0;
 };

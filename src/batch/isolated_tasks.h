@@ -11,6 +11,8 @@ struct TaskContext {
   const std::atomic<int>& job_share;
 };
 
+inline constexpr int kMaxInterruptionCount = 10;
+
 struct IsolatedTasks {
   /// Unless reuses_processes, the callbacks in the caller's process may raise it.
   int task_count = 1;
@@ -22,7 +24,11 @@ struct IsolatedTasks {
   /// Runs in a child process, and returns the task's result.
   std::function<std::string(int index, TaskContext&)> run_task;
   // These run in the caller's process. on_poll runs at least once a second.
+  /// Gets each task once. The status is kCrashed or kTimedOut only if two attempts ended with it, and kInterrupted only
+  /// after kMaxInterruptionCount attempts did.
   std::function<void(int index, const TaskResult&)> on_result;
+  /// Gets each attempt after which the task is repeated. That attempt may have sent messages.
+  std::function<void(int index, const TaskResult&)> on_repetition = [](int, const TaskResult&) {};
   TaskProcess::MessageHandler on_message = [](const std::string&) {};
   std::function<void()> on_poll = [] {};
   /// Returns the index of the task that starts after `started_count` others.
@@ -32,7 +38,8 @@ struct IsolatedTasks {
 };
 
 /// Runs the tasks in `job_count` forked processes, one at a time in each, so that a crash or a hang affects no other
-/// task. No child outlives the call or the caller. Requires that the caller has only one thread.
+/// task. A task that does not complete is repeated. No child outlives the call or the caller. Requires that the caller
+/// has only one thread.
 void run_isolated_tasks(const IsolatedTasks& tasks);
 
 /// Lets a running task continue in several processes, within its share of the jobs.
@@ -40,7 +47,7 @@ class ForkedTasks {
  public:
   using ResultHandler = std::function<void(int index, const TaskResult&)>;
 
-  /// `context` outlives the object. `on_result` runs in the process that forked.
+  /// `context` outlives the object. `on_result` runs in the process that forked, and no task is repeated.
   ForkedTasks(TaskContext& context, int timeout_s, ResultHandler on_result);
 
   /// Returns true in a new process, in which context.channel must end it with exit_with_result(). Returns false in the

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <vector>
@@ -25,6 +26,8 @@ constexpr char kEndMarker = '\3';
 constexpr char kMessageMarker = '\4';
 constexpr std::size_t kMaxDiagnosticBytes = 2000;
 constexpr std::chrono::milliseconds kMinHeartbeatInterval{250};
+/// The kernel sends these for an error of the process itself, and abort() does. Any other comes from outside.
+constexpr std::array kErrorSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
 
 }  // namespace
 
@@ -95,8 +98,9 @@ std::vector<std::pair<int, TaskResult>> TaskProcess::poll_processes(std::list<Ta
     task.idle_time += elapsed;
     std::optional<TaskResult> result = is_readable ? process.read_output(task, on_message) : std::nullopt;
     if (!result && task.idle_time > std::chrono::seconds(timeout_s)) {
+      result = process.is_stopped() ? TaskResult{TaskStatus::kInterrupted, fmt::format("stopped for {} s", timeout_s)}
+                                    : TaskResult{TaskStatus::kTimedOut, fmt::format("no progress for {} s", timeout_s)};
       process.kill_process();
-      result = {TaskStatus::kTimedOut, fmt::format("no progress for {} s", timeout_s)};
     }
     if (!result) continue;
     results.emplace_back(task.index, std::move(*result));
@@ -133,7 +137,14 @@ TaskResult TaskProcess::reap_process(Task& task) {
   if (status == 0 && task.marker == kResultMarker) return {TaskStatus::kCompleted, std::move(task.text)};
   const std::string cause =
       WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit status {}", WEXITSTATUS(status));
+  if (WIFSIGNALED(status) && std::ranges::count(kErrorSignals, WTERMSIG(status)) == 0)
+    return {TaskStatus::kInterrupted, cause};
   return {TaskStatus::kCrashed, task.diagnostics.empty() ? cause : cause + ": " + task.diagnostics};
+}
+
+bool TaskProcess::is_stopped() const {
+  siginfo_t information{};
+  return waitid(P_PID, process_id_, &information, WSTOPPED | WNOHANG | WNOWAIT) == 0 && information.si_pid != 0;
 }
 
 void TaskProcess::kill_process() {

@@ -15,7 +15,8 @@
 
 namespace peerex {
 
-enum class TaskStatus : std::uint8_t { kCompleted, kCrashed, kTimedOut };
+/// kInterrupted: a signal from outside killed or stopped the process, which says nothing about its task.
+enum class TaskStatus : std::uint8_t { kCompleted, kCrashed, kTimedOut, kInterrupted };
 
 struct TaskResult {
   TaskStatus status = TaskStatus::kCompleted;
@@ -84,6 +85,7 @@ class TaskProcess {
 
   [[nodiscard]] std::optional<TaskResult> read_output(Task& task, const MessageHandler& on_message);
   [[nodiscard]] TaskResult reap_process(Task& task);
+  [[nodiscard]] bool is_stopped() const;
   void kill_process();
 
   FileDescriptor socket_;

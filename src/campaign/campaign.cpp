@@ -1,5 +1,6 @@
 #include "campaign/campaign.h"
 
+#include <csignal>
 #include <numeric>
 
 #include "batch/job_memory.h"
@@ -48,6 +49,11 @@ class Campaign {
       : options_(std::move(options)), user_plant_(load_user_plant(options_)), run_(start_batch()) {
     result_ = CampaignResult::parse_json(run_.get_document().results);
     run_.set_result_source([this] { return result_.format_json(run_.get_document().wall_s); });
+    // The machine on which they ran, or --timeout-s, may have been the cause.
+    for (const CampaignFailure& failure : result_.remove_failures({kCrashCause, kHangCause})) {
+      run_.mark_unfinished(failure.run_index - options_.definition.first_run_index);
+      remove_failure_files(failure);
+    }
   }
 
   BatchDocument run_campaign() {
@@ -114,13 +120,18 @@ class Campaign {
              .results = CampaignResult{definition}.format_json(0)}};
   }
 
-  void write_failure_file(const CampaignFailure& failure, const std::string& scenario_text) const {
+  void write_failure_file(const CampaignFailure& failure, const std::string& scenario_text) {
     std::string message = failure.defect.message;
     std::ranges::replace_if(
         message, [](unsigned char character) { return std::isprint(character) == 0; }, ' ');
     run_.write_scenario_file(failure.scenario_path,
                              fmt::format("# Run {} of the campaign with seed {}: {}\n# {}\n{}", failure.run_index,
                                          options_.definition.seed, failure.defect.cause, message, scenario_text));
+  }
+
+  void remove_failure_files(const CampaignFailure& failure) {
+    run_.remove_scenario_file(failure.original_path);
+    run_.remove_scenario_file(failure.scenario_path);
   }
 
   void add_outcome(int run_index, RunOutcome outcome) {
@@ -132,8 +143,7 @@ class Campaign {
       addition.failure_counts[defect.cause] = 1;
       addition.failures.push_back({run_index, defect, path, path});
     }
-    for (const CampaignFailure& failure : result_.add_runs(addition))
-      excess_paths_.insert(excess_paths_.end(), {failure.original_path, failure.scenario_path});
+    for (const CampaignFailure& failure : result_.add_runs(addition)) remove_failure_files(failure);
     const auto failure = std::ranges::find(result_.failures, run_index, &CampaignFailure::run_index);
     if (failure == result_.failures.end()) return;
     const Scenario scenario = make_schedule(run_index).scenario;
@@ -178,6 +188,8 @@ class Campaign {
                             context.channel);
       };
       tasks.on_result = [&](int, const TaskResult& task_result) {
+        // The candidate is untested, so the shrinking counts as interrupted too.
+        if (task_result.status == TaskStatus::kInterrupted) raise(SIGKILL);
         for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
           if (defect.cause == failure.defect.cause) found = defect;
         }
@@ -191,14 +203,12 @@ class Campaign {
       if (const std::optional<RunDefect> defect = find_defect(undisturbed)) failing = {undisturbed, *defect};
     }
     return shrink_scenario(std::move(failing), find_defect,
-                           failure.defect.cause == "hang" ? kMaxHangShrinkTestCount : kMaxShrinkTestCount,
+                           failure.defect.cause == kHangCause ? kMaxHangShrinkTestCount : kMaxShrinkTestCount,
                            user_plant_.has_value());
   }
 
   void shrink_failures() {
-    // Until this save, the stored document could name a failure that an earlier one has replaced.
     if (!result_.failures.empty()) run_.save_document();
-    for (const fs::path& path : excess_paths_) remove(options_.batch.output_directory / path);
     std::vector<CampaignFailure*> failures;
     for (CampaignFailure& failure : result_.failures) {
       if (!failure.is_final) failures.push_back(&failure);
@@ -231,8 +241,6 @@ class Campaign {
   std::optional<UserPlant> user_plant_;
   BatchRun run_;
   CampaignResult result_;
-  /// The files of failures that are no longer among the first of their cause.
-  std::vector<fs::path> excess_paths_;
 };
 
 }  // namespace

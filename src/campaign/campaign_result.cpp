@@ -42,6 +42,16 @@ std::vector<CampaignFailure> CampaignResult::add_runs(const CampaignResult& othe
   return excess_failures;
 }
 
+std::vector<CampaignFailure> CampaignResult::remove_failures(std::initializer_list<std::string_view> causes) {
+  std::vector<CampaignFailure> removed_failures;
+  for (CampaignFailure& failure : std::exchange(failures, {})) {
+    const bool is_removed = std::ranges::count(causes, failure.defect.cause) > 0;
+    if (is_removed && --failure_counts[failure.defect.cause] == 0) failure_counts.erase(failure.defect.cause);
+    (is_removed ? removed_failures : failures).push_back(std::move(failure));
+  }
+  return removed_failures;
+}
+
 BatchJson CampaignResult::format_json(double wall_s) const {
   BatchJson results{{"verdict", has_passed() ? "pass" : "fail"},
                     {"seed", definition.seed},

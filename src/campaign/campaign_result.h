@@ -55,6 +55,8 @@ struct CampaignResult {
 
   /// Adds the runs of `other`, and returns the failures of both that are not among the first of their cause.
   std::vector<CampaignFailure> add_runs(const CampaignResult& other);
+  /// Removes and returns the listed failures with one of `causes`, whose runs must have added nothing else.
+  std::vector<CampaignFailure> remove_failures(std::initializer_list<std::string_view> causes);
 
   /// Returns the members of campaign.json that BatchDocument::results holds.
   [[nodiscard]] BatchJson format_json(double wall_s) const;

@@ -127,7 +127,7 @@ std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& cr
 
 RunOutcome decode_outcome(const TaskResult& result) {
   if (result.status == TaskStatus::kCompleted) return nlohmann::json::parse(result.text);
-  return {{{result.status == TaskStatus::kCrashed ? "crash" : "hang", result.text}}};
+  return {{{result.status == TaskStatus::kCrashed ? kCrashCause : kHangCause, result.text}}};
 }
 
 }  // namespace peerex

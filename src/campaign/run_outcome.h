@@ -9,6 +9,8 @@
 namespace peerex {
 
 inline constexpr const char* kUnstableCause = "unstable";
+inline constexpr const char* kCrashCause = "crash";
+inline constexpr const char* kHangCause = "hang";
 
 /// Something that must hold and did not.
 struct RunDefect {

@@ -26,11 +26,22 @@ BatchJson describe_missing_verdict(std::string cause) {
   return result;
 }
 
+std::string get_point_path(int point) {
+  return fmt::format("{}/{}.toml", get_scenario_directory_name(BatchKind::kSweep), point);
+}
+
 class Sweep {
  public:
   explicit Sweep(SweepOptions options) : options_(std::move(options)), run_(start_batch()) {
     result_ = {options_.plan, SweepResult::parse_document(run_.get_document()).points};
     run_.set_result_source([this] { return result_.format_json(); });
+    // The machine on which they ran, or --timeout-s, may have been the cause.
+    for (const auto& [point, verdict] : result_.list_verdicts()) {
+      if (verdict != Verdict::kNoVerdict) continue;
+      result_.points.erase(point);
+      run_.mark_unfinished(point);
+      run_.remove_scenario_file(get_point_path(point));
+    }
     resumed_count_ = static_cast<int>(result_.points.size());
   }
 
@@ -147,7 +158,10 @@ class Sweep {
         !options_.plan.is_bisection && std::ranges::all_of(groups_, &PointGroup::is_single) && thread_count_ == 1;
     tasks_.count_jobs = [this](int index) { return groups_[index].thread_count; };
     tasks_.run_task = [this](int index, TaskContext& context) {
-      run_point_group(options_.plan, groups_[index], options_.batch.timeout_s, context);
+      // A group has a new process, which knows the points that an earlier attempt has finished.
+      PointGroup group = groups_[index];
+      std::erase_if(group.members, [&](const auto& member) { return result_.points.contains(member.point); });
+      if (!group.members.empty()) run_point_group(options_.plan, group, options_.batch.timeout_s, context);
       return std::string();
     };
     tasks_.on_message = [this](const std::string& text) {
@@ -165,7 +179,7 @@ class Sweep {
     run_.run_tasks(tasks_);
   }
 
-  /// A point that crashed or hung in a group, or whose group did, runs again by itself to get its own result.
+  /// A point whose forked process or whose group gave no result runs again by itself to get its own result.
   void finish_group(int index, const TaskResult& result) {
     const PointGroup& group = groups_[index];
     for (const PointGroup::Member& member : group.members) {
@@ -183,11 +197,13 @@ class Sweep {
   }
 
   void add_point(int point, const BatchJson& result) {
+    // A repeated task sends its messages again.
+    if (result_.points.contains(point)) return;
     BatchJson& entry = result_.add_point(point, result);
     run_.mark_finished(point);
     --unfinished_count_;
     if (get_side(get_json_verdict(entry)) == VerdictSide::kPassing && !options_.keeps_all_points) return;
-    const std::string path = fmt::format("{}/{}.toml", get_scenario_directory_name(BatchKind::kSweep), point);
+    const std::string path = get_point_path(point);
     const std::string assignments = fmt::to_string(fmt::join(options_.plan.list_assignments(point), ", "));
     run_.write_scenario_file(path, fmt::format("# Point {} of a sweep: {}\n{}", point, make_printable(assignments),
                                                format_scenario(load_unchanged_point(point))));

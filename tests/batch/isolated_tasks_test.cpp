@@ -6,6 +6,8 @@
 #include <map>
 #include <thread>
 
+#include "core/shared_memory.h"
+
 namespace peerex {
 namespace {
 
@@ -14,14 +16,14 @@ using testing::FieldsAre;
 using testing::HasSubstr;
 using enum TaskStatus;
 
-TEST(IsolatedTasks, ReportCrashesAndHangs) {
+TEST(IsolatedTasks, ReportCrashesAndHangsThatRepeat) {
   std::vector<TaskResult> results(5);
-  IsolatedTasks tasks{.task_count = 5, .job_count = 3, .timeout_s = 3};
+  IsolatedTasks tasks{.task_count = 5, .job_count = 3, .timeout_s = 2};
   tasks.run_task = [](int index, TaskContext& context) {
-    if (index == 0) raise(SIGSTOP);
-    if (index == 1) raise(SIGKILL);
+    if (index == 0) pause();
+    if (index == 1) std::abort();
     if (index == 2) throw std::runtime_error("injected error");
-    for (int count = 0; index == 3 && count < 35; ++count) {
+    for (int count = 0; index == 3 && count < 25; ++count) {
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
       context.channel.send_heartbeat();
     }
@@ -30,8 +32,28 @@ TEST(IsolatedTasks, ReportCrashesAndHangs) {
   tasks.on_result = [&](int index, const TaskResult& result) { results[index] = result; };
   run_isolated_tasks(tasks);
   const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000));
-  EXPECT_THAT(results, ElementsAre(FieldsAre(kTimedOut, HasSubstr("3 s")), FieldsAre(kCrashed, "Killed"),
+  EXPECT_THAT(results, ElementsAre(FieldsAre(kTimedOut, HasSubstr("2 s")), FieldsAre(kCrashed, "Aborted"),
                                    FieldsAre(kCrashed, HasSubstr("injected error")), is_complete, is_complete));
+}
+
+TEST(IsolatedTasks, RepeatATaskWhoseProcessIsKilledOrStoppedOrCrashesOnce) {
+  const std::vector<std::vector<int>> signals_by_task{{SIGKILL, SIGKILL, SIGTERM, SIGKILL},
+                                                      {SIGSTOP, SIGSTOP},
+                                                      {SIGKILL, SIGABRT},
+                                                      std::vector(kMaxInterruptionCount, SIGKILL)};
+  const SharedMemory attempt_counts(signals_by_task.size() * sizeof(std::size_t));
+  std::multimap<int, TaskResult> results;
+  IsolatedTasks tasks{.task_count = 4, .job_count = 2, .timeout_s = 2};
+  tasks.run_task = [&](int index, TaskContext&) {
+    const std::size_t attempt = attempt_counts.get_pointer<std::size_t>()[index]++;
+    if (attempt < signals_by_task[index].size()) raise(signals_by_task[index][attempt]);
+    return std::to_string(attempt);
+  };
+  tasks.on_result = [&](int index, const TaskResult& result) { results.emplace(index, result); };
+  run_isolated_tasks(tasks);
+  using testing::Pair;
+  EXPECT_THAT(results, ElementsAre(Pair(0, FieldsAre(kCompleted, "4")), Pair(1, FieldsAre(kCompleted, "2")),
+                                   Pair(2, FieldsAre(kCompleted, "2")), Pair(3, FieldsAre(kInterrupted, "Killed"))));
 }
 
 TEST(ForkedTasks, ContinueFromTheStateOfTheirParentAndFailAlone) {

@@ -102,7 +102,7 @@ TEST(Shrinker, KeepsOnlyTheUnitEventsAndSettingsThatTheDefectNeeds) {
 TEST(Campaign, ShrinksARunThatCrashes) {
   const TemporaryDirectory directory;
   const auto create_node_once = [nodes = std::set<NodeId>()](const BootContext& context) mutable {
-    if (!nodes.insert(context.node).second) raise(SIGKILL);
+    if (!nodes.insert(context.node).second) std::abort();
     return create_node(context);
   };
   const CampaignResult result =
@@ -114,6 +114,31 @@ TEST(Campaign, ShrinksARunThatCrashes) {
   ASSERT_EQ(result.failures.size(), 1);
   const Scenario shrunk = load_scenario(directory.get_path() / result.failures[0].scenario_path);
   EXPECT_THAT(shrunk.events, testing::ElementsAre(testing::Field(&Event::type, EventType::kCrash)));
+}
+
+TEST(Campaign, HasNoVerdictUntilARunThatIsAlwaysKilledHasBeenResumed) {
+  const TemporaryDirectory directory;
+  CampaignOptions options{{.output_directory = directory.get_path(), .resume_existing = true}, {.run_count = 1}};
+  options.create_node = [](const BootContext& context) {
+    raise(SIGKILL);
+    return create_node(context);
+  };
+  const BatchDocument killed = run_campaign(options);
+  EXPECT_EQ(killed.get_verdict(), Verdict::kNoVerdict);
+  EXPECT_EQ(killed.results.at("failed_run_count"), 0);
+  options.create_node = nullptr;
+  EXPECT_EQ(run_campaign(options).get_verdict(), Verdict::kPass);
+}
+
+TEST(Campaign, RepeatsAStoredCrashWhenItIsResumed) {
+  const TemporaryDirectory directory;
+  CampaignOptions options{{.output_directory = directory.get_path(), .resume_existing = true},
+                          {.run_count = 1, .overrides = {"plant.unit_count=1", "duration_ms=50"}}};
+  options.create_node = [](const BootContext&) -> std::unique_ptr<Node> { throw std::bad_alloc(); };
+  ASSERT_EQ(run_campaign(options).get_verdict(), Verdict::kFail);
+  options.create_node = nullptr;
+  EXPECT_EQ(run_campaign(options).get_verdict(), Verdict::kPass);
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "failures/original"));
 }
 
 // The system tests run a longer campaign; this one also runs under the sanitizers.
