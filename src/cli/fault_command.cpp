@@ -1,5 +1,5 @@
 #include "cli/plant_command.h"
-#include "config/event.h"
+#include "config/failure_groups.h"
 #include "core/error.h"
 #include "operator/plant/control_socket.h"
 
@@ -41,6 +41,7 @@ class FaultCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
     std::vector<std::string> types = list_choices<EventType>();
     std::erase(types, get_name(EventType::kSetpoint));
+    types.emplace_back(kGroupFailureType);
     options = {
         {"TYPE", &type_, "An event type of the scenario files", true, std::nullopt, types},
         {"ARGUMENTS", &arguments_, "Targets and KEY=VALUE parameters, such as u12.c1 disk=empty duration_ms=500"}};

@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "config/failure_groups.h"
 #include "config/names.h"
 #include "config/schedule.h"
 #include "config/table_writer.h"
@@ -127,6 +128,21 @@ std::vector<FailedRequest> read_failed_requests(TableReader& table) {
   return requests;
 }
 
+/// Returns nullopt for kGroupFailureType.
+std::optional<EventType> read_event_type(TableReader& table) {
+  constexpr auto kTypeNames = get_enum_names(EventType{});
+  std::vector<std::string_view> names(kTypeNames.begin(), kTypeNames.end());
+  names.push_back(kGroupFailureType);
+  return parse_enum<EventType>(names[table.read_choice("type", names)]);
+}
+
+/// One of the events that an occurrence of an [[event]] expands to.
+struct EventTarget {
+  EventType type = EventType::kCrash;
+  Target target;
+  StationSet stations;
+};
+
 class EventReader {
  public:
   EventReader(const PlantConfig& plant, StartMode start, TimeNs end_ns)
@@ -134,6 +150,7 @@ class EventReader {
         has_warm_up_(start == StartMode::kSteady),
         end_ns_(end_ns),
         station_names_(NameTable::list_stations(plant.station_count)),
+        group_names_(NameTable::list_failure_groups(plant.failure_groups)),
         gateway_names_(NameTable::list_nodes(plant.layout, NodeRole::kGateway)),
         target_names_{{TargetKind::kNode, NameTable::list_nodes(plant.layout)},
                       {TargetKind::kSensor, NameTable::list_nodes(plant.layout, NodeRole::kSensor)},
@@ -144,8 +161,9 @@ class EventReader {
 
   /// Appends one event for each occurrence and target of `table`.
   void expand_table(TableReader& table, std::vector<Event>& events) {
-    Event event = read_first_occurrence(table);
-    const std::vector<StationTarget> targets = read_event_targets(table, event);
+    const std::optional<EventType> type = read_event_type(table);
+    Event event = read_first_occurrence(table, type);
+    const std::vector<EventTarget> targets = type ? read_event_targets(table, event) : read_group_members(table);
     int repeat_count = 1;
     TimeNs interval_ns = 0;
     table("repeat_count", repeat_count, Range{1, kMaxEventCount});
@@ -172,39 +190,58 @@ class EventReader {
     }
 
     for (int repetition = 0; repetition < repeat_count; ++repetition, event.start_ns += interval_ns) {
-      for (const auto& [target, stations] : targets) {
-        event.stations = stations;
-        event.target = target.index;
-        event.lan = target.lan;
-        events.push_back(event);
+      for (const auto& [target_type, target, stations] : targets) {
+        Event& added = events.emplace_back(event);
+        added.type = target_type;
+        added.stations = stations;
+        added.target = target.index;
+        added.lan = target.lan;
+        if (target_type != EventType::kCrash) added.disk = DiskState::kKept;
       }
     }
   }
 
  private:
-  std::vector<StationTarget> read_event_targets(TableReader& table, const Event& event) {
+  std::vector<EventTarget> read_event_targets(TableReader& table, const Event& event) {
     if (has_target_key(event.type)) {
       table.require_key("target");
-      return target_names_.at(get_target_kind(event.type)).read_station_targets(table, "target", &station_names_);
+      std::vector<EventTarget> targets;
+      for (const auto& [target, stations] :
+           target_names_.at(get_target_kind(event.type)).read_station_targets(table, "target", &station_names_))
+        targets.push_back({event.type, target, stations});
+      return targets;
     }
     StationSet stations;
     if (has_station_target(event.type)) {
       for (const Target station : station_names_.read_targets(table, "target")) stations.set(station.index);
     }
-    return {{{event.target}, stations.any() ? stations : kAllStations}};
+    return {{event.type, {event.target}, stations.any() ? stations : kAllStations}};
   }
 
-  Event read_first_occurrence(TableReader& table) {
-    Event event;
-    table.require_key("type");
-    table("type", event.type);
+  std::vector<EventTarget> read_group_members(TableReader& table) {
+    table.require_key("target");
+    if (plant_.failure_groups.empty()) table.reject("target", "the plant has no [[failure_group]]");
+    std::map<FailureGroup::Member, StationSet> members;
+    for (const auto& [group, stations] : group_names_.read_station_targets(table, "target", &station_names_)) {
+      for (const FailureGroup::Member& member : plant_.failure_groups[group.index].members) members[member] |= stations;
+    }
+    std::vector<EventTarget> targets;
+    targets.reserve(members.size());
+    for (const auto& [member, stations] : members)
+      targets.push_back({get_failure_type(member, plant_.layout), {member.device, member.lan}, stations});
+    return targets;
+  }
+
+  /// Without `type` it reads a group's failure, whose keys are those of a crash that the scenario causes.
+  Event read_first_occurrence(TableReader& table, std::optional<EventType> type) {
+    Event event{.type = type.value_or(EventType::kCrash)};
     table.require_key("at_ms");
     table("after_acknowledgement", event.after_acknowledgement);
     if (plant_.station_count > 1 && is_grid_event(event.type) && !event.after_acknowledgement.empty()) {
       table.reject("after_acknowledgement", "in a cascade every station must know the time of a grid event in advance");
     }
     bool is_during_warm_up = false;
-    if ((event.type == EventType::kCrash || event.type == EventType::kPause) && event.after_acknowledgement.empty() &&
+    if ((type == EventType::kCrash || type == EventType::kPause) && event.after_acknowledgement.empty() &&
         has_warm_up_) {
       table("during_warm_up", is_during_warm_up);
     }
@@ -212,7 +249,11 @@ class EventReader {
                        is_during_warm_up ? -kWarmUpCycleCount * from_us(plant_.timing.cycle_us) : 0);
     if (has_duration(event.type))
       table.read_time_ms("duration_ms", event.duration_ns, std::max<TimeNs>(1, -event.start_ns));
-    visit_parameters(event, plant_, table);
+    if (type) {
+      visit_parameters(event, plant_, table);
+    } else {
+      table("disk", event.disk);
+    }
     if (event.type == EventType::kIsolate) {
       for (const Target node : target_names_.at(TargetKind::kNode).read_targets(table, "from"))
         event.from.push_back(node.index);
@@ -237,6 +278,7 @@ class EventReader {
   TimeNs end_ns_;
   std::size_t expanded_count_ = 0;
   NameTable station_names_;
+  NameTable group_names_;
   NameTable gateway_names_;
   std::map<TargetKind, NameTable> target_names_;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/plant.h"
 #include "config/table_reader.h"
 #include "config/text_input.h"
 
@@ -12,7 +13,6 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kMaxListedChoiceCount = 20;
-constexpr std::size_t kMaxNameBytes = 64;
 constexpr int kMaxGlobCount = 2048;
 
 /// Counts insertions, deletions, substitutions and transpositions, ignoring case.
@@ -84,6 +84,19 @@ NameTable NameTable::list_switches(const Layout& layout, const Topology& topolog
   return table;
 }
 
+NameTable NameTable::list_nodes_and_switches(const Layout& layout, const Topology& topology) {
+  NameTable table = list_nodes(layout);
+  table.kind_ = "node or switch";
+  table.targets_.merge(list_switches(layout, topology).targets_);
+  return table;
+}
+
+NameTable NameTable::list_failure_groups(std::span<const FailureGroup> groups) {
+  NameTable table("failure group");
+  for (std::size_t index = 0; index < groups.size(); ++index) table.targets_[groups[index].name].index = index;
+  return table;
+}
+
 NameTable NameTable::list_links(const Topology& topology) {
   NameTable table("link");
   for (LanId lan = 0; lan < kLanCount; ++lan) {
@@ -137,8 +150,9 @@ std::vector<StationTarget> NameTable::read_station_targets(TableReader& reader, 
   std::map<Target, std::size_t> indices;
   for (std::string& pattern : patterns) {
     StationSet stations = kAllStations;
-    // No name within a station starts with "s".
-    if (const std::size_t dot = pattern.find('.'); pattern.starts_with('s') && dot != std::string::npos) {
+    // Within a station, only the name of a failure group can start with "s".
+    if (const std::size_t dot = pattern.find('.');
+        pattern.starts_with('s') && dot != std::string::npos && !targets_.contains(pattern)) {
       if (station_names == nullptr) reader.reject(key, "only the target of an event may have a station prefix");
       stations.reset();
       for (const Target station : find_matches(*station_names, pattern.substr(0, dot))) stations.set(station.index);

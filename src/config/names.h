@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
@@ -12,6 +13,9 @@
 namespace peerex {
 
 class TableReader;
+struct FailureGroup;
+
+inline constexpr std::size_t kMaxNameBytes = 64;
 
 /// Returns `did you mean "CHOICE"?` for the choice nearest to `name`, and lists the choices if they are few.
 [[nodiscard]] std::string suggest_choice(std::string_view name, std::vector<std::string> choices);
@@ -19,7 +23,7 @@ class TableReader;
 [[nodiscard]] bool is_misspelling(std::string_view name, std::string_view expected);
 [[nodiscard]] bool is_glob(std::string_view pattern);
 
-/// A station, a unit, a node, or a switch or link on `lan`.
+/// A station, a unit, a node, a failure group, or a switch or link on `lan`.
 struct Target {
   std::uint16_t index = 0;
   LanId lan = 0;
@@ -39,7 +43,9 @@ class NameTable {
   [[nodiscard]] static NameTable list_units(const Layout& layout);
   [[nodiscard]] static NameTable list_nodes(const Layout& layout, std::optional<NodeRole> role = std::nullopt);
   [[nodiscard]] static NameTable list_switches(const Layout& layout, const Topology& topology);
+  [[nodiscard]] static NameTable list_nodes_and_switches(const Layout& layout, const Topology& topology);
   [[nodiscard]] static NameTable list_links(const Topology& topology);
+  [[nodiscard]] static NameTable list_failure_groups(std::span<const FailureGroup> groups);
 
   /// Returns the targets that `pattern` matches, in name order, or an error message if it matches none.
   [[nodiscard]] tl::expected<std::vector<Target>, std::string> match_pattern(const std::string& pattern);

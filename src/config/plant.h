@@ -137,6 +137,24 @@ struct DiscoveryConfig {
   }
 };
 
+/// [[failure_group]]: nodes, links and switches that fail together, such as those of one DC supply.
+struct FailureGroup {
+  struct Member {
+    /// The member is the device's link towards the root, and not the device.
+    bool is_link = false;
+    DeviceId device = 0;
+    /// 0 for a node.
+    LanId lan = 0;
+
+    auto operator<=>(const Member&) const = default;
+  };
+
+  std::string name;
+  /// The names and globs of the key `members`.
+  std::vector<std::string> patterns;
+  std::set<Member> members;
+};
+
 inline constexpr std::int64_t kMaxPlantIdentifier = 1'000'000'000'000'000;
 
 /// The validated description of one station. It holds no events, so nodes may read it.
@@ -163,6 +181,7 @@ struct PlantConfig {
   TimingConfig timing;
   NetworkConfig network;
   Topology topology;
+  std::vector<FailureGroup> failure_groups;
   RecorderConfig recorder;
   SensorConfig sensor;
   DiscoveryConfig discovery;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "config/failure_groups.h"
 #include "config/names.h"
 #include "config/plant_file.h"
 #include "config/table_writer.h"
@@ -261,6 +262,7 @@ PlantConfig read_plant(TableReader& root) {
   plant.units = read_units(root, plant.layout);
   read_unit_levels(root, plant);
   plant.topology = read_topology(root, plant);
+  plant.failure_groups = read_failure_groups(root, plant);
   std::optional<std::size_t> last_index;
   apply_named_tables(root.get_table("link"), NameTable::list_links(plant.topology),
                      [&](TableReader table, Target link, const OptionalGlob& source) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/failure_groups.h"
 #include "config/plant_file.h"
 #include "config/table_writer.h"
 #include "config/topology_builder.h"
@@ -155,7 +156,7 @@ std::string format_topology(const PlantConfig& plant) {
 std::string format_plant(const PlantConfig& plant) {
   static const PlantConfig reference = read_reference_plant();
   return format_difference(write_sections(plant), write_sections(reference)) +
-         format_units(plant, reference.units.front()) + format_topology(plant);
+         format_units(plant, reference.units.front()) + format_topology(plant) + format_failure_groups(plant);
 }
 
 }  // namespace peerex

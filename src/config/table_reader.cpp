@@ -164,6 +164,12 @@ std::vector<TableReader> TableReader::get_tables(std::string_view key, std::size
       }
       continue;
     }
+    if (const toml::table* addition = toml::node_view(node)["add"].as_table();
+        addition != nullptr && node->as_table()->size() == 1) {
+      if (readers.size() == max_count) parent.reject(key, fmt::format("exceeds the limit of {} elements", max_count));
+      readers.push_back({get_path(key), {{addition, layer.document_index}}});
+      continue;
+    }
     const toml::array* array = node->as_array();
     if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
       parent.reject(key, fmt::format("expected an array of tables; write [[{0}]] with double brackets, or {0}.N.KEY to "

@@ -71,8 +71,8 @@ class TableReader {
 
   /// Returns the reader of a sub-table, which is empty if `key` is absent.
   [[nodiscard]] TableReader get_table(std::string_view key);
-  /// Returns a reader for each element of an array of tables. A later array replaces an earlier one, and a later
-  /// `key.N` overrides the keys of element N, counted from 1.
+  /// Returns a reader for each element of an array of tables. A later array replaces an earlier one, a later
+  /// `key.N` overrides the keys of element N, counted from 1, and a later table `key.add` appends an element.
   [[nodiscard]] std::vector<TableReader> get_tables(std::string_view key, std::size_t max_count);
   /// Puts the tables of `overrides` on top of this reader's.
   void add_overrides(const TableReader& overrides);

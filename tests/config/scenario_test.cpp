@@ -51,6 +51,15 @@ TEST(Scenario, OverridesOneKeyOfANumberedTable) {
   EXPECT_EQ(scenario.plant.grid.lines.at(1).x_pu, 0.3);
 }
 
+TEST(Scenario, AppendsATableForEachOverrideOfAdd) {
+  const Scenario scenario = load_scenario(
+      kMissionPath, std::array<std::string, 3>{"event.add={at_ms=1,type='pause',target='u02.c1'}",
+                                               "event.add={at_ms=2,type='crash',target='u03.c1'}", "event.14.at_ms=3"});
+  ASSERT_EQ(scenario.events.size(), 94);
+  EXPECT_EQ(scenario.events[92].start_ns, 3 * kMillisecond);
+  EXPECT_EQ(get_target_name(scenario.events[93], scenario.plant), "u03.c1");
+}
+
 TEST(Scenario, RejectsAnOverrideOfAMissingTableOrKey) {
   for (const auto& [assignment, expected] :
        {std::pair{"event.0.at_ms=1", "13 [[event]] tables, which are counted from 1"},
