@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "config/dyr_model.h"
@@ -175,6 +176,11 @@ limiters_enabled = true
     for (std::string& machine : machines) {
       boost::to_upper(machine);
       if (std::ranges::count(available_machines_, machine) > 0) continue;
+      if (const auto entry = records_by_machine_.find(machine); entry != records_by_machine_.end()) {
+        const auto names = entry->second | std::views::transform([](const auto* record) { return (*record)[1].text; });
+        throw InputError("{}: machine \"{}\" has the models {}, but no supported machine model, GENSAL or GENROU",
+                         file_name_, machine, fmt::join(names, ", "));
+      }
       throw InputError("{}: machine \"{}\" has no GENSAL or GENROU record; {}", file_name_, machine,
                        suggest_choice(machine, available_machines_));
     }

@@ -77,6 +77,17 @@ class UnitFlow {
            get_current_pu(find_voltage_pu(bus_pu).value_or(get_min_voltage_pu(bus_pu)), bus_pu);
   }
 
+  /// Call it once the load flow has failed. Throws InputError if the droop is the cause: the compensated voltage must
+  /// rise with the terminal voltage.
+  void check_droop() const {
+    if (!config_.generator.breaker_closed || config_.regulator.droop_pu + config_.generator.transformer_x_pu > 0)
+      return;
+    throw InputError(
+        "{}: no operating point exists: regulator.droop_pu = {} compensates all of generator.transformer_x_pu = {}; "
+        "their sum must be positive",
+        get_unit_name(unit_), config_.regulator.droop_pu, config_.generator.transformer_x_pu);
+  }
+
   [[nodiscard]] Generator create_generator(Phasor bus_voltage_pu, double frequency_hz) const {
     check_gate_opening();
     const double bus_pu = get_magnitude(bus_voltage_pu);
@@ -84,6 +95,7 @@ class UnitFlow {
     if (!config_.generator.breaker_closed && (is_de_excited_ || !magnitude_pu))
       return {config_, frequency_hz, 0, 0, connection_};
     if (!magnitude_pu || solve_machine(*magnitude_pu, bus_pu).measurement.field_current_pu < 0) {
+      check_droop();
       throw InputError(
           "{}: no operating point with a positive field current has generator.setpoint_pu = {} and "
           "generator.active_power_pu = {:.4g} at a bus voltage of {:.4g} pu",
@@ -177,6 +189,7 @@ Phasor solve_steady_bus_voltage(const PlantConfig& plant, const GridEquivalent& 
       kMinVoltagePu, estimate_pu);
   const Phasor source_pu = bus_pu ? solve_source_pu(*bus_pu) : 0;
   if (!bus_pu || std::abs(get_magnitude(source_pu) - get_magnitude(grid.source_voltage_pu)) > 1e-6) {
+    for (const UnitFlow& flow : flows) flow.check_droop();
     const auto unit =
         static_cast<UnitId>(std::ranges::max_element(flows, {}, &UnitFlow::get_active_power_pu) - flows.begin());
     const GeneratorConfig& machine = plant.units[unit].generator;

@@ -113,6 +113,12 @@ TEST(ImportDyr, SpellingsOfOneFileGiveOnePlant) {
   }
 }
 
+TEST(ImportDyr, NamesTheUnsupportedModelOfARequestedMachine) {
+  const std::string text = boost::replace_all_copy(read_example(), "102 'GENSAL'", "102 'GENCLS'");
+  EXPECT_THAT([&] { std::ignore = import_dyr(text, "x.dyr", {.machines = {"102:1"}}); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("\"102:1\" has the models GENCLS, ESST4B")));
+}
+
 TEST(ImportDyr, ListsWhatItDoesNotImport) {
   EXPECT_THAT(import_edited_example("1.0  0.0  99.0", "1.0  0.2  0.9").notices,
               ElementsAre("line 4: ESST4B of 101:1: KIM = 0.2 is not supported; the unit behaves as with 0",
