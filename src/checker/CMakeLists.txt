@@ -1,1 +1,1 @@
-peerex_add_module(checker MODULES core config history physics)
+peerex_add_module(checker MODULES core config history physics network_analysis)

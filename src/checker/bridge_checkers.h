@@ -15,6 +15,9 @@ namespace peerex {
 /// Judges, under `freshness`, that a unit starts when it can.
 void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseLog& log);
 
+/// Judges, under `freshness`, the cycles in which every bridge of the unit is unhealthy and misses its command.
+void check_control_gaps(const UnitEvidence& evidence, const IntervalSet& gaps, PromiseLog& log);
+
 /// Judges `freshness` for one bridge.
 class FreshnessChecker {
  public:
@@ -23,16 +26,19 @@ class FreshnessChecker {
   void add_firing(Cycle cycle, const Firing& firing);
   /// Counts the cycles after the last row as misses.
   void finish() { add_missing_rows(end_cycle_); }
+  /// Returns the cycles that the bridge missed while it was unhealthy. They are no breach by themselves.
+  [[nodiscard]] const IntervalSet& get_unhealthy_misses() const { return unhealthy_misses_; }
 
  private:
   void add_missing_rows(Cycle end_cycle);
   /// Judges next_cycle_ and advances it. `miss_reason` is empty if the bridge applied a new valid command.
   void add_cycle(std::string_view miss_reason);
-  void add_miss(TimeNs time_ns, std::string_view reason);
 
   const UnitEvidence& evidence_;
   NodeId bridge_;
   IntervalSet unhealthy_;
+  IntervalSet excess_faults_;
+  IntervalSet unhealthy_misses_;
   CheckMetrics& metrics_;
   PromiseLog& log_;
   MissAttributor attributor_;

@@ -2,8 +2,8 @@
 
 #include "checker/accumulation.h"
 #include "checker/bridge_checkers.h"
-#include "checker/control_loss.h"
 #include "checker/metric_table.h"
+#include "checker/open_loop.h"
 #include "checker/stability.h"
 #include "core/parallel_tasks.h"
 #include "history/run_info.h"
@@ -40,7 +40,6 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
-  check_control_gaps(evidence, assessment.in_service_ns, get_final_cycles(evidence), freshness_log);
   PublishedCommands commands(evidence);
   SetpointCollector setpoints;
   struct BridgeCheckers {
@@ -66,10 +65,13 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
       });
     }
   }
+  IntervalSet control_gaps = ~IntervalSet();
   for (BridgeCheckers& checkers : bridges) {
     checkers.freshness.finish();
+    control_gaps = control_gaps & checkers.freshness.get_unhealthy_misses();
     carried.firings.push_back(checkers.order.get_last_firing());
   }
+  check_control_gaps(evidence, control_gaps, freshness_log);
   return setpoints.list_changes(station.plant.units[evidence.unit]);
 }
 

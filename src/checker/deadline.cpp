@@ -122,12 +122,12 @@ class DeadlineChecker {
     // Beyond the premise, no healthy pair may be left to show that the network is too slow.
     if (evidence_.beyond_premise.contains(time_ns)) return false;
     if (!pair.fault_delays) pair.fault_delays.emplace(station_, failure.sender, failure.receiver);
-    const double path_us = pair.fault_delays->find_min_latency_us(time_ns);
-    if (path_us > to_us(deadline_ns_) && to_us(failure.latency_ns) >= path_us) return false;
+    const double bound_us = pair.fault_delays->find_bound_us(time_ns);
+    if (to_us(failure.latency_ns) <= bound_us) return false;
     const FaultDelay delay = pair.fault_delays->find_delay(time_ns);
     const double excess_us = to_us(failure.latency_ns - deadline_ns_) - delay.shift_us;
     return excess_us <= 0 ||
-           (excess_us <= delay.babble_us &&
+           (bound_us <= to_us(deadline_ns_) && excess_us <= delay.babble_us &&
             pair.delay_rate.add_loss(evidence_.find_nearest_cycle(time_ns), delay.babble_probability));
   }
 

@@ -1,6 +1,6 @@
 #include "checker/fault_delays.h"
 
-#include <cmath>
+#include "network/analysis/path_bounds.h"
 
 namespace peerex {
 namespace {
@@ -25,27 +25,19 @@ FaultDelayCursor::FaultDelayCursor(const StationEvidence& station, NodeId sender
                          [](const EventSpan& span) { return stops_node(*span.event); });
   }
   std::ranges::stable_sort(future_spans_, std::greater(), [](const EventSpan& span) { return span.interval.start_ns; });
-  const PlantConfig& plant = station.plant;
-  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-    links_[lan] = list_path_links(plant.topology[lan], sender, receiver);
-    double latency_us =
-        2 * plant.timing.stack_delay_us + static_cast<double>(links_[lan].size() - 1) * plant.network.switch_delay_us;
-    for (const DeviceId link : links_[lan]) {
-      const Device& device = plant.topology[lan].devices[link];
-      latency_us += to_us(device.delay_ns) + kMinFrameBits / device.rate_mbit_s;
-    }
-    min_latencies_us_[lan] = latency_us;
-    outages_[lan] = station.faults.find_lan_outages(static_cast<LanId>(lan), sender, receiver);
+  for (const LanId lan : {0, 1}) {
+    links_[lan] = list_path_links(station.plant.topology[lan], sender, receiver);
+    bounds_us_[lan] = station.get_path_bounds().get_bound_us(lan, sender, receiver);
+    outages_[lan] = station.faults.find_lan_outages(lan, sender, receiver);
   }
 }
 
-double FaultDelayCursor::find_min_latency_us(TimeNs publish_ns) const {
-  double latency_us = HUGE_VAL;
-  for (std::size_t lan = 0; lan < kLanCount; ++lan) {
-    if (!outages_[lan].contains(publish_ns)) latency_us = std::min(latency_us, min_latencies_us_[lan]);
-  }
+double FaultDelayCursor::find_bound_us(TimeNs publish_ns) const {
+  const bool has_losses_on_a = outages_[0].contains(publish_ns);
+  const bool has_losses_on_b = outages_[1].contains(publish_ns);
+  if (has_losses_on_a != has_losses_on_b) return bounds_us_[has_losses_on_a ? 1 : 0];
   // If both LANs lose frames, some arrive only on the slower.
-  return std::isinf(latency_us) ? std::ranges::max(min_latencies_us_) : latency_us;
+  return has_losses_on_a ? std::ranges::max(bounds_us_) : std::ranges::min(bounds_us_);
 }
 
 FaultDelay FaultDelayCursor::find_delay(TimeNs publish_ns) {

@@ -24,8 +24,8 @@ class FaultDelayCursor {
 
   /// Requires that `publish_ns` does not decrease between calls.
   [[nodiscard]] FaultDelay find_delay(TimeNs publish_ns);
-  /// Of the smallest frame on the faster of the LANs that lose none, with empty queues and healthy nodes.
-  [[nodiscard]] double find_min_latency_us(TimeNs publish_ns) const;
+  /// Returns the longest latency between healthy nodes, on the faster of the LANs that lose no frames.
+  [[nodiscard]] double find_bound_us(TimeNs publish_ns) const;
 
  private:
   [[nodiscard]] double compute_babble_delay_us(const Event& babble, double elapsed_us) const;
@@ -33,7 +33,7 @@ class FaultDelayCursor {
   const StationEvidence* station_;
   /// The links of the path on each LAN.
   std::array<std::vector<DeviceId>, kLanCount> links_;
-  std::array<double, kLanCount> min_latencies_us_{};
+  std::array<double, kLanCount> bounds_us_{};
   std::array<IntervalSet, kLanCount> outages_;
   /// In descending order of their start.
   std::vector<EventSpan> future_spans_;

@@ -6,6 +6,7 @@ namespace {
 
 constexpr Clause kMissedCycle{"missed_cycle"};
 constexpr Clause kNotStarted{"not_started"};
+constexpr Clause kNotControlled{"not_controlled"};
 
 constexpr std::string_view kNoFiring = "no_firing";
 
@@ -62,11 +63,21 @@ void check_start_up(const UnitEvidence& evidence, TimeNs in_service_ns, PromiseL
   }
 }
 
+void check_control_gaps(const UnitEvidence& evidence, const IntervalSet& gaps, PromiseLog& log) {
+  for (const TimeInterval& gap : gaps) {
+    const Cycle cycle_count = gap.get_duration_ns() / evidence.cycle_ns;
+    if (cycle_count < 2) continue;
+    log.add_breach({kNotControlled, kNoNode, gap, true},
+                   "no bridge has applied a command for {} cycles, and all are unhealthy", cycle_count);
+  }
+}
+
 FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, UnitAssessment& assessment,
                                    PromiseLog& log)
     : evidence_(evidence),
       bridge_(bridge),
       unhealthy_(evidence.get_unhealthy(bridge)),
+      excess_faults_(evidence.find_excess_faults()),
       metrics_(assessment.metrics),
       log_(log),
       attributor_(evidence.station.host_stalls, bridge, evidence.unit, evidence.cycle_ns, assessment.misses),
@@ -104,27 +115,24 @@ void FreshnessChecker::add_missing_rows(Cycle end_cycle) {
 void FreshnessChecker::add_cycle(std::string_view miss_reason) {
   const TimeNs time_ns = evidence_.get_cycle_start_ns(next_cycle_++);
   // A fault that starts just after the nominal instant can still precede the firing, by the bridge's clock error.
-  if (unhealthy_.overlaps({time_ns, time_ns + clock_error_ns_ + 1})) {
-    miss_run_ = 0;
-    return;
-  }
-  log_.add_checks(1);
-  if (miss_reason.empty()) {
-    miss_run_ = 0;
-  } else {
-    add_miss(time_ns, miss_reason);
-  }
-}
+  const TimeInterval firing_times{time_ns, time_ns + clock_error_ns_ + 1};
+  const bool is_unhealthy = unhealthy_.overlaps(firing_times);
+  const bool is_excused = is_unhealthy && !excess_faults_.overlaps(firing_times);
+  if (!is_excused) log_.add_checks(1);
+  miss_run_ = miss_reason.empty() || is_excused ? 0 : miss_run_ + 1;
+  if (miss_reason.empty()) return;
 
-void FreshnessChecker::add_miss(TimeNs time_ns, std::string_view reason) {
-  ++metrics_.missed_cycle_count;
-  attributor_.add_miss(time_ns, reason, reason != kNoFiring);
-  raise_maximum(metrics_.max_miss_run, static_cast<double>(++miss_run_), time_ns,
-                [&] { return evidence_.get_node_name(bridge_); });
+  ++(is_excused ? metrics_.excused_miss_count : metrics_.missed_cycle_count);
+  if (!is_excused) {
+    raise_maximum(metrics_.max_miss_run, static_cast<double>(miss_run_), time_ns,
+                  [&] { return evidence_.get_node_name(bridge_); });
+  }
+  if (is_unhealthy) return unhealthy_misses_.add({time_ns, time_ns + evidence_.cycle_ns});
+  attributor_.add_miss(time_ns, miss_reason, miss_reason != kNoFiring);
   // A firing depends on the samples of one cycle before.
   const bool is_beyond_premise = evidence_.beyond_premise.overlaps({time_ns - evidence_.cycle_ns, time_ns + 1});
   log_.add_breach({kMissedCycle, bridge_, {time_ns, time_ns}, is_beyond_premise}, "applied no new valid command: {}",
-                  reason);
+                  miss_reason);
 }
 
 }  // namespace peerex

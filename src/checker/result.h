@@ -123,6 +123,7 @@ struct CheckMetrics {
   Maximum max_rejoin_cycles;
   Maximum max_death_detection_cycles;
   std::int64_t missed_cycle_count = 0;
+  std::int64_t excused_miss_count = 0;
   std::int64_t false_death_count = 0;
   std::int64_t discovery_delivery_count = 0;
   std::int64_t setpoints_acknowledged = 0;

@@ -1,5 +1,7 @@
 #include "checker/station_evidence.h"
 
+#include "network/analysis/path_bounds.h"
+
 #include <map>
 #include <set>
 
@@ -104,6 +106,11 @@ StationEvidence::StationEvidence(const StoredRun& stored_run, const CarriedEvide
     attempts[unit].push_back(std::move(attempt));
   }
   read_archive_reports(*this);
+}
+
+const PathBounds& StationEvidence::get_path_bounds() const {
+  std::call_once(path_bounds_flag_, [this] { path_bounds_ = std::make_shared<PathBounds>(plant); });
+  return *path_bounds_;
 }
 
 }  // namespace peerex

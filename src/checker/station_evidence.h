@@ -9,6 +9,8 @@
 
 namespace peerex {
 
+class PathBounds;
+
 /// Returns the consecutive ids of the nodes of `role` in `unit` or, for gateways and archives, in the station.
 [[nodiscard]] inline auto get_role_nodes(const Layout& layout, NodeRole role, UnitId unit = kNoUnit) {
   const NodeId first = layout.get_node(role, unit, 0);
@@ -31,6 +33,9 @@ struct StationEvidence {
   /// The arguments outlive this object. `earlier_evidence` is nullptr unless a check has ended within the window.
   explicit StationEvidence(const StoredRun& stored_run, const CarriedEvidence* earlier_evidence = nullptr);
 
+  /// Thread-safe; the first call computes them.
+  [[nodiscard]] const PathBounds& get_path_bounds() const;
+
   const StoredRun& run;
   const CarriedEvidence* carried;
   const PlantConfig& plant;
@@ -51,6 +56,10 @@ struct StationEvidence {
   std::vector<std::vector<ArchiveReport>> archive_reports;
   /// One element for each trigger of each unit that an archive reported, in ascending order.
   std::vector<Cycle> trigger_cycles;
+
+ private:
+  mutable std::once_flag path_bounds_flag_;
+  mutable std::shared_ptr<const PathBounds> path_bounds_;
 };
 
 }  // namespace peerex

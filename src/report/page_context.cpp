@@ -52,6 +52,7 @@ constexpr auto kMetricLabels = std::to_array<std::pair<std::string_view, std::st
     {"max_rejoin_cycles", "Longest rejoin (cycles)"},
     {"max_death_detection_cycles", "Longest time to declare a death (cycles)"},
     {"missed_cycle_count", "Missed cycles"},
+    {"excused_miss_count", "Further missed cycles of an unhealthy bridge, which the premise excuses"},
     {"false_death_count", "Healthy nodes declared dead"},
     {"discovery_delivery_count", "Discovery announcements processed"},
     {"peak_shared_record_mbit_s", "Peak record traffic on a port with control frames (Mbit/s)"},

@@ -192,8 +192,8 @@ std::string describe_figures(Promise promise, const CheckResult& result) {
       return fmt::format("worst {:.1f} us (LAN A {:.1f}, LAN B {:.1f})", metrics.max_control_latency_us.value,
                          metrics.max_control_latency_a_us.value, metrics.max_control_latency_b_us.value);
     case Promise::kFreshness:
-      return fmt::format("{} missed{}", metrics.missed_cycle_count,
-                         describe_cycles(", longest run", metrics.max_miss_run));
+      return fmt::format("{} missed{}; {} more excused by the premise", metrics.missed_cycle_count,
+                         describe_cycles(", longest run", metrics.max_miss_run), metrics.excused_miss_count);
     case Promise::kVoltage:
       return fmt::format("within {:.4f}% of the twin; worst error {:.2f}%, {} excused",
                          metrics.max_twin_deviation_pct.value, metrics.max_voltage_error_pct.value,

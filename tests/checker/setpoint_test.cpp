@@ -3,6 +3,7 @@
 namespace peerex {
 namespace {
 
+constexpr const char* kBridgesStopped = "freshness not_controlled outside";
 using enum SetpointResult;
 
 /// Adds a request that is applied after 3 ms and acknowledged after 6.
@@ -42,9 +43,9 @@ TEST(Setpoint, FailsIfAnAcknowledgedVersionIsLostWithThePower) {
       "event = [{at_ms = 200, type = 'crash', target = 'u01.c*', duration_ms = 10}, {at_ms = 200, type = 'crash', "
       "target = 'u01.b*', duration_ms = 20}]");
   add_applied_request(run, "first", 100, 1.001, 7);
-  expect_violations(run, {});
+  expect_violations(run, {kBridgesStopped});
   run.set_target("", 200, 0, 1);
-  EXPECT_TRUE(expect_violations(run, {"setpoint older_returned fail"}).has_safety_violation());
+  EXPECT_TRUE(expect_violations(run, {kBridgesStopped, "setpoint older_returned fail"}).has_safety_violation());
 }
 
 TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
@@ -57,7 +58,7 @@ TEST(Setpoint, IsErasedOnlyIfTheRemainingDisksCannotShowIt) {
     SyntheticRun run(events + "]", {"duration_ms=500"});
     add_applied_request(run, "first", 100, 1.001, 7);
     run.set_target("", 200, 0, 1);
-    const CheckResult result = expect_violations(run, {expected});
+    const CheckResult result = expect_violations(run, {kBridgesStopped, expected});
     EXPECT_EQ(result.recovery, result.has_safety_violation() ? Recovery::kNotRecovered : Recovery::kRecovered);
     run.add_request("ignored", 300, 1.002, kAcknowledged, 8);
     EXPECT_TRUE(run.write_and_check().has_safety_violation());
@@ -114,7 +115,7 @@ TEST(Setpoint, CountsAStoreAsLostUntilItsDiskCouldSync) {
     add_applied_request(run, "first", 100, 1.001, 7);
     run.set_target("", 200, 0, 1);
     run.set_target("", 280, 7, 1.001);
-    expect_violations(run, {expected});
+    expect_violations(run, {kBridgesStopped, expected});
   }
 }
 

@@ -47,11 +47,27 @@ def test_synchronised_unit_must_not_wait_for_its_cold_start(crash_ms, expected_s
     assert ("ideal source" in summary) == bool(expected_status)
 
 
-@pytest.mark.parametrize("duration, expected_status", [(", duration_ms = 100", 0), ("", 1)])
-def test_unit_must_end_under_control(duration, expected_status):
-    cut = f'{{at_ms = 50, type = "isolate", target = "u01.b*"{duration}}}'
-    summary = run_unit(2000, "", [cut, RAISE_EVENT.format(1.005)], expected_status)
+@pytest.mark.parametrize("fault, miss_count, expected_status", [
+    ('type = "isolate", duration_ms = 1', 1, 0), ('type = "isolate", duration_ms = 2', 2, 1),
+    ('type = "isolate", duration_ms = 180', 180, 1), ('type = "isolate"', 1949, 1),
+    ('type = "pause", duration_ms = 2', 2, 1), ('type = "crash", duration_ms = 2', 2, 1)])
+def test_unit_must_not_lose_control_for_two_cycles(fault, miss_count, expected_status):
+    summary = run_unit(2000, "", [f'{{at_ms = 50.2, target = "u01.b*", {fault}}}'], expected_status)
     assert ("no bridge has applied a command" in summary) == bool(expected_status)
+    metrics = read_report("run")["metrics"]
+    assert (metrics["missed_cycle_count"], metrics["max_miss_run"]) == (8 * miss_count, miss_count)
+
+
+@pytest.mark.parametrize("target, missed_count, excused_count", [("u01.b1", 0, 100), ("u01.b[12]", 200, 0)])
+def test_misses_of_unhealthy_bridges_are_counted(target, missed_count, excused_count):
+    summary = run_unit(2000, "", [f'{{at_ms = 50.2, type = "isolate", target = "{target}", duration_ms = 100}}'])
+    assert f" {missed_count} missed" in summary and f"; {excused_count} more excused" in summary
+
+
+def test_misses_are_counted_while_clocks_drift_apart():
+    run_unit(3000, "", ['{at_ms = 0, type = "clock_error", target = "u01.c*", drift_ppm = 200}',
+                        '{at_ms = 0, type = "clock_error", target = "u01.[sb]*", drift_ppm = -200}'], 1)
+    assert read_report("run")["metrics"]["missed_cycle_count"] > 8 * 1000
 
 
 @pytest.mark.parametrize("bridge_fault, outage, duration_ms", [
@@ -229,12 +245,13 @@ def test_clock_step_of_less_than_a_cycle_does_not_hide_a_pause_of_all_controller
                        '{at_ms = 200, type = "pause", target = "u01.c*", duration_ms = 10}'], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/late-sub-cycle-clock-step-no-longer-passes.md")
-def test_backward_clock_step_late_in_a_cycle_is_no_loss_of_control():
-    run_unit(600, "", ['{at_ms = 200.7, type = "clock_error", target = "u01.*", offset_us = -900, duration_ms = 100}'])
+@pytest.mark.parametrize("at_ms", [200.1, 200.3, 200.5, 200.7, 200.97])
+@pytest.mark.parametrize("offset_us", [-900, -550])
+def test_backward_clock_step_of_less_than_a_cycle_is_no_loss_of_control(at_ms, offset_us):
+    step = f'{{at_ms = {at_ms}, type = "clock_error", target = "u01.*", offset_us = {offset_us}, duration_ms = 100}}'
+    run_unit(600, "", [step])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/overridden-clock-drift-hides-loss-of-control.md")
 def test_overridden_clock_drift_does_not_hide_a_pause_of_all_controllers():
     run_unit(1200, "", ['{at_ms = 100, type = "clock_error", target = "u01.b*", drift_ppm = 4000, duration_ms = 300}',
                         '{at_ms = 101, type = "clock_error", target = "u01.b*", offset_us = 50, duration_ms = 600}',

@@ -11,9 +11,11 @@ from program import run_peerex, write_scenario
     ("u01.c2", "delay_us = 650", 'type = "babble", rate_mbit_s = 10'),
     ("u01.s1", "rate_mbit_s = 1", 'type = "babble", rate_mbit_s = 0.01'),
     ("u01.s1", "delay_us = 400", 'type = "slow", delay_us = 100'),
-    *(pytest.param(node, setting, 'type = "babble", rate_mbit_s = 0.05',
-                   marks=pytest.mark.xfail(strict=True, reason="journal/rare-babble-hides-late-link.md"))
-      for node, setting in [("u01.b3", "rate_mbit_s = 10"), ("u01.s1", "rate_mbit_s = 2")])])
+    ("u01.b3", "rate_mbit_s = 10", 'type = "babble", rate_mbit_s = 0.05'),
+    ("u01.s1", "rate_mbit_s = 2", 'type = "babble", rate_mbit_s = 0.05'),
+    ("u01.s1", "rate_mbit_s = 2", 'type = "babble", rate_mbit_s = 2'),
+    ("u01.s1", "rate_mbit_s = 2", 'type = "clock_error", offset_us = 300'),
+    ("u01.b3", "rate_mbit_s = 10", 'type = "pause", duration_ms = 95, repeat_count = 10, repeat_interval_ms = 100')])
 def test_link_that_is_late_without_the_fault_fails(node, setting, fault):
     scenario = write_scenario(f"""duration_ms = 1000
         plant.unit_count = 1

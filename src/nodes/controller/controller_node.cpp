@@ -53,7 +53,8 @@ ControllerNode::ControllerNode(const BootContext& context)
 ControllerNode::ControllerNode(const BootContext& context, const Layout& layout, UnitId unit)
     : node_(context.node),
       controller_index_(layout.get_role_index(context.node)),
-      max_step_interval_ns_(from_us(context.plant.timing.cycle_us) * 3 / 2),
+      // A pause that costs a step makes the interval two cycles, which the counter measures within 0.1%.
+      max_step_interval_ns_(from_us(context.plant.timing.cycle_us * 1.998)),
       alarms_(context),
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),

@@ -19,8 +19,11 @@ void NodeTimer::start(TimeNs now_ns) {
 void NodeTimer::set_clock_fault(const Event* fault, TimeNs now_ns) {
   clock_.set_fault(fault);
   has_clock_fault_ = fault != nullptr;
-  // The timer moves to the nearest instant of the stepped clock, and expires at once if the clock has passed it.
-  if (latch_ns_ != kNever) schedule_cycle(find_first_cycle(latch_ns_ - cycle_ns_ / 2), now_ns);
+  if (latch_ns_ == kNever) return;
+  // A step back by less than a cycle only delays the timer, so that no cycle is repeated. After any other step it moves
+  // to the nearest instant of the clock, and expires at once if the clock has passed that.
+  const bool is_delayed = find_first_cycle(latch_ns_ - 1) == cycle_;
+  schedule_cycle(is_delayed ? cycle_ : find_first_cycle(latch_ns_ - cycle_ns_ / 2), now_ns);
 }
 
 void NodeTimer::schedule_cycle(Cycle cycle, TimeNs now_ns) {
