@@ -84,6 +84,7 @@ class DeadlineChecker {
          pair.loss_rate.add_loss(evidence_.find_nearest_cycle(time_ns),
                                  station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
       --pair_count_;
+      ++(is_lost ? metrics_.excused_loss_count : metrics_.excused_late_count);
       return;
     }
     const TimeInterval interval{time_ns, time_ns + deadline_ns_};

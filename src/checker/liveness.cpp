@@ -133,6 +133,7 @@ void check_declarations(const StationEvidence& station, NodeId subject, const In
                      station.layout.get_node_name(alarm.observer));
       continue;
     }
+    if (time_ns == alarm.interval.start_ns && !view->silent.contains(time_ns)) ++metrics.excused_death_count;
     const IntervalSet active{{time_ns, std::min(alarm.interval.end_ns, station.window.end_ns)}};
     for (const TimeInterval& interval :
          active - view->silent - view->cannot_probe - station.faults.get_node(alarm.observer).faulted) {
@@ -229,7 +230,10 @@ void check_detection(const UnitEvidence& evidence, NodeId controller, CheckMetri
     if (death.start_ns < station.window.start_ns || limit_ns >= end_ns) continue;
     const bool is_observable = has_observer(peers, {death.start_ns, limit_ns}, evidence.cycle_ns);
     const bool is_beyond_premise = evidence.beyond_premise.overlaps({death.start_ns, limit_ns});
-    if (!is_observable && !is_beyond_premise) continue;
+    if (!is_observable && !is_beyond_premise) {
+      ++metrics.unobserved_death_count;
+      continue;
+    }
     log.add_checks(1);
     const TimeNs declared_ns = std::clamp(declared.find_next(silent_from_ns).start_ns, silent_from_ns, end_ns);
     const Cycle cycle_count = ceil_div(declared_ns - silent_from_ns, evidence.cycle_ns);

@@ -32,6 +32,11 @@ inline constexpr auto kMaximumMetrics = std::to_array<MetricField<Maximum>>({
 inline constexpr auto kCountMetrics = std::to_array<MetricField<std::int64_t>>({
     {"missed_cycle_count", &CheckMetrics::missed_cycle_count},
     {"excused_miss_count", &CheckMetrics::excused_miss_count},
+    {"excused_late_count", &CheckMetrics::excused_late_count},
+    {"excused_loss_count", &CheckMetrics::excused_loss_count},
+    {"waived_match_count", &CheckMetrics::waived_match_count},
+    {"excused_death_count", &CheckMetrics::excused_death_count},
+    {"unobserved_death_count", &CheckMetrics::unobserved_death_count},
     {"false_death_count", &CheckMetrics::false_death_count},
     {"discovery_delivery_count", &CheckMetrics::discovery_delivery_count},
     {"setpoints_acknowledged", &CheckMetrics::setpoints_acknowledged},

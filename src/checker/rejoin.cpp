@@ -40,7 +40,13 @@ class RejoinChecker {
     for (const FirstCommand& first_command : trace.first_commands) {
       const TimeNs time_ns = first_command.time_ns;
       log_.add_checks(1);
-      if (!is_any_peer_detectable(evidence_, trace.node, time_ns)) continue;
+      if (!is_any_peer_detectable(evidence_, trace.node, time_ns)) {
+        const auto was_driving = [&](const ControllerTrace& peer) {
+          return peer.node != trace.node && peer.commanding.contains(time_ns - cycle_ns_ / 2);
+        };
+        if (std::ranges::any_of(evidence_.controllers, was_driving)) ++metrics_.waived_match_count;
+        continue;
+      }
       if (const std::optional<std::string> mismatch = find_state_mismatch(evidence_, trace.node, first_command)) {
         log_.add_breach(
             {kStateMismatch, trace.node, {time_ns, time_ns}, evidence_.beyond_premise.contains(time_ns - 1)}, "{}",

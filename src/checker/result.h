@@ -124,6 +124,11 @@ struct CheckMetrics {
   Maximum max_death_detection_cycles;
   std::int64_t missed_cycle_count = 0;
   std::int64_t excused_miss_count = 0;
+  std::int64_t excused_late_count = 0;
+  std::int64_t excused_loss_count = 0;
+  std::int64_t waived_match_count = 0;
+  std::int64_t excused_death_count = 0;
+  std::int64_t unobserved_death_count = 0;
   std::int64_t false_death_count = 0;
   std::int64_t discovery_delivery_count = 0;
   std::int64_t setpoints_acknowledged = 0;

@@ -8,7 +8,7 @@
 #include "core/cpus.h"
 #include "core/error.h"
 #include "executor/realtime/realtime.h"
-#include "history/checksum.h"
+#include "history/run_origin.h"
 #include "operator/runner/initial_state.h"
 
 namespace peerex {
@@ -17,8 +17,7 @@ namespace {
 /// Messages between hosts hold the program's own structures, so the hosts must run the same executable. Every node's
 /// process inherits the result, so it has only the checksum. The scenario has those of the plug-ins.
 std::string describe_run(const Scenario& scenario, Runtime runtime) {
-  return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario),
-                     compute_checksum_text(read_file("/proc/self/exe")));
+  return fmt::format("{}\n{}\n{}", get_name(runtime), format_scenario(scenario), get_program_checksum());
 }
 
 int run_host(const Placement& placement, HostId host, const Scenario& scenario, const RunOptions& options,

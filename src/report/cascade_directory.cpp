@@ -16,10 +16,17 @@ constexpr std::string_view kSummariesPath = "stations/summaries.json";
 StationSummary summarize_report(const std::string& report_text) {
   auto report = StationSummary::parse(report_text);
   StationSummary summary;
-  for (const char* const key :
-       {"verdict",       "evidence_error", "runtime", "clock",      "digest",        "plant_ms", "wall_s",
-        "process_count", "recovery",       "origin",  "exchange",   "recomputation", "hosts",    "promises",
-        "metrics",       "maxima",         "units",   "excursions", "rejoins",       "events",   "notes"}) {
+  for (const char* const key : {"verdict",  "evidence_error",
+                                "runtime",  "clock",
+                                "digest",   "plant_ms",
+                                "wall_s",   "process_count",
+                                "recovery", "origin",
+                                "exchange", "recomputation",
+                                "hosts",    "promises",
+                                "metrics",  "maxima",
+                                "units",    "excursions",
+                                "rejoins",  "events",
+                                "notes",    "worst_control_messages"}) {
     if (report.contains(key)) summary[key] = std::move(report[key]);
   }
   return summary;

@@ -7,6 +7,8 @@
 #include "checker/metric_table.h"
 #include "core/file.h"
 #include "history/checksum.h"
+#include "report/control_traces.h"
+#include "report/first_page.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
 #include "report/page_context.h"
@@ -69,8 +71,14 @@ void merge_station(const Json& station, Json& total) {
     if (!total["maxima"].contains(name) || station.at("metrics").at(name) > total["metrics"][name])
       total["maxima"][name] = location;
   }
-  for (const char* const key : {"verdict", "runtime", "clock", "plant_ms", "process_count", "recovery", "promises",
-                                "metrics", "excursions", "rejoins", "events"}) {
+  Json promises = station.at("promises");
+  // Each margin belongs to one station.
+  for (Json& promise : promises) {
+    for (const char* const key : {"margin_pct", "quantity", "value", "limit"}) promise.erase(key);
+  }
+  merge_value("promises", promises, total["promises"]);
+  for (const char* const key : {"verdict", "runtime", "clock", "plant_ms", "process_count", "recovery", "metrics",
+                                "excursions", "rejoins", "events"}) {
     merge_value(key, station.at(key), total[key]);
   }
 }
@@ -116,12 +124,14 @@ std::string describe_station(const Json& station) {
   return fmt::format("{} (as checked on host {})", text, station.value("host", ""));
 }
 
-/// Returns the notes of each station's own summary, such as its lost records.
+/// Returns the notes of each station's own summary, such as its lost records and the port that delayed a message.
 std::vector<std::string> list_station_notes(const Json& stations) {
   std::vector<std::string> notes;
   for (const auto& [name, station] : stations.items()) {
     for (const Json& note : station.value("notes", Json::array()))
       notes.push_back(make_printable(fmt::format("{}: {}", name, note.get<std::string>())));
+    for (const std::string& line : describe_control_traces(station.value("worst_control_messages", Json::array())))
+      notes.push_back(make_printable(fmt::format("{}: {}", name, line)));
   }
   return notes;
 }
@@ -218,8 +228,12 @@ std::string CascadeReport::format_summary(bool use_color) const {
 std::string CascadeReport::format_html() const {
   HtmlPage page("peerex cascade report");
   page.add_banner(get_name(get_verdict()), describe_outcome(), get_severity(get_verdict()));
-  add_origin_line(report_.value("origin", Json()), page);
-  page.add_paragraph(describe_size());
+  FirstPage first_page;
+  for (const auto& [name, station] : report_["stations"].items()) first_page.add_run(name, station);
+  first_page.add_to_page(
+      {"station", std::ssize(report_["stations"]), report_.value("origin", Json()),
+       "replay.toml, which has the plant and the events", compute_checksum_text(read_file(directory_ / "replay.toml"))},
+      page);
 
   PageTable stations{{"Station", "Verdict"}};
   for (const Promise promise : kPromises) stations.headings.emplace_back(get_name(promise));
@@ -235,6 +249,7 @@ std::string CascadeReport::format_html() const {
     stations.rows.push_back(std::move(row));
   }
   page.add_heading("Stations");
+  page.add_paragraph(describe_size());
   page.add_paragraph(
       "Each station's own report has its charts and records. It is linked if it is in this run directory.");
   page.add_table(stations);

@@ -204,16 +204,22 @@ void add_control_trace_members(const StoredRun& run, const CheckResult& result, 
   report["changed_settings"] = list_changed_settings(run.get_plant());
 }
 
-std::string format_control_traces(const StoredRun& run, const CheckResult& result) {
-  std::string text;
-  for (const json& trace : select_traces(run, result)) {
-    text += make_printable(describe_message(trace)) + "\n";
+std::vector<std::string> describe_control_traces(const json& traces) {
+  std::vector<std::string> lines;
+  for (const json& trace : traces) {
+    lines.push_back(describe_message(trace));
     for (const auto& [key, letter] : kLanKeysAndLetters) {
       const json& path = trace.at("lans").at(key);
-      text += fmt::format("  {}\n    {}\n", make_printable(describe_path(path, letter)),
-                          make_printable(describe_route(path)));
+      lines.insert(lines.end(), {"  " + describe_path(path, letter), "    " + describe_route(path)});
     }
   }
+  return lines;
+}
+
+std::string format_control_traces(const StoredRun& run, const CheckResult& result) {
+  std::string text;
+  for (const std::string& line : describe_control_traces(select_traces(run, result)))
+    text += make_printable(line) + "\n";
   if (!text.empty()) text += make_printable(describe_settings(run.get_plant(), kMaxSummarySettingCount)) + "\n";
   return text;
 }

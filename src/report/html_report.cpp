@@ -12,6 +12,7 @@
 #include "history/run_info.h"
 #include "report/charts.h"
 #include "report/control_traces.h"
+#include "report/first_page.h"
 #include "report/formats.h"
 #include "report/html_sections.h"
 #include "report/machine_report.h"
@@ -254,7 +255,13 @@ std::string format_html_report(const std::filesystem::path& run_directory, const
   }
 
   const RunDetails details = run->read_details();
-  add_origin_line(nlohmann::json::parse(details.summary)["origin"], page);
+  FirstPage first_page;
+  first_page.add_run("", describe_run_figures(result));
+  first_page.add_to_page({.origin = nlohmann::json::parse(details.summary)["origin"],
+                          .input_name = "replay.toml, which has the plant and the events",
+                          .input_checksum = compute_checksum_text(read_file(get_event_file_path(run_directory, 0)))},
+                         page);
+  page.add_heading("Checks");
   page.add_paragraph(describe_run(*run, wall_s));
   add_promise_table(result, page);
   for (const std::string& note : list_notes(*run, result)) page.add_paragraph(note);

@@ -4,6 +4,7 @@
 #include "report/control_traces.h"
 #include "report/formats.h"
 #include "report/machine_report.h"
+#include "report/margin.h"
 #include "report/realtime_report.h"
 #include "report/stability_results.h"
 #include "report/wording.h"
@@ -37,7 +38,8 @@ Json convert_promise(const PromiseResult& result) {
 
 void add_assessment(const Assessment& assessment, Json& object) {
   for (const Promise promise : kPromises) {
-    object["promises"][get_name(promise)] = convert_promise(assessment.get_promise(promise));
+    Json& member = object["promises"][get_name(promise)] = convert_promise(assessment.get_promise(promise));
+    member.update(describe_margin(assessment.get_promise(promise)));
   }
   object["metrics"] = Json::object();
   object["maxima"] = Json::object();

@@ -64,7 +64,7 @@ void HtmlPage::add_definitions(std::span<const std::pair<std::string_view, std::
 }
 
 void HtmlPage::add_table(const PageTable& table) {
-  body_ += "<div class=\"table\"><table><thead><tr>";
+  body_ += fmt::format("<div class=\"table{}\"><table><thead><tr>", table.is_expanded ? " expanded" : "");
   // A long key, such as a sweep's, wraps at its dots.
   for (const std::string& heading : table.headings)
     body_ +=

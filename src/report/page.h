@@ -27,6 +27,8 @@ struct TableCell {
 struct PageTable {
   std::vector<std::string> headings;
   std::vector<std::vector<TableCell>> rows;
+  /// It shows all its rows without a scroll bar.
+  bool is_expanded = false;
 };
 
 struct ChartSeries {

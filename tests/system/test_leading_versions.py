@@ -4,6 +4,7 @@ import csv
 import shutil
 
 import pytest
+from background import read_report
 from program import run_peerex, write_scenario
 
 GATEWAY_RESTART = '{at_ms = 680, type = "crash", target = "gateway?", duration_ms = 20},'
@@ -70,7 +71,10 @@ def test_restarted_gateway_does_not_repeat_a_leading_version_that_no_quorum_show
         {at_ms = 640, type = "pause", target = "u01.c4", duration_ms = 50},
         {at_ms = 650, type = "setpoint", target = "u01", value_pu = 1.005, gateway = "gateway2", request_id = "b"},
         {at_ms = 900, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"}
-        """, expected_status=0)
+        """)
+    promises = read_report("run")["promises"]
+    assert {violation["clause"] for promise in promises.values() for violation in promise["violations"]} == {
+        "not_controlled"}
     _, second, retry = export_rows("setpoints")
     assert (second["result"], retry["result"]) == ("acknowledged", "acknowledged")
     assert int(retry["version"]) < int(second["version"])

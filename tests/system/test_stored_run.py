@@ -204,6 +204,7 @@ def test_killed_run_of_the_previous_release_exports_its_rows():
         ("1.01", "acknowledged")]
 
 
-def test_passing_run_of_the_previous_release_passes_its_check():
-    shutil.unpack_archive(Path(__file__).parent / "run_of_release_0_2_0.tar.xz")
-    assert "only its digest and verdict were compared" in run_peerex("check", "run_of_release_0_2_0").stdout
+@pytest.mark.parametrize("directory", ["run_of_release_0_2_0", "run_of_release_0_3_0"])
+def test_passing_run_of_an_earlier_release_passes_its_check(directory):
+    shutil.unpack_archive(Path(__file__).parent / f"{directory}.tar.xz")
+    assert "only its digest and verdict were compared" in run_peerex("check", directory).stdout

@@ -7,6 +7,7 @@
 #include "cluster/takeover/host_calls.h"
 #include "core/error.h"
 #include "history/checksum.h"
+#include "history/run_origin.h"
 #include "nodes/controller/store_format.h"
 #include "nodes/factory/factory.h"
 #include "operator/plant/exit_report.h"
@@ -204,7 +205,7 @@ std::string HostDirectory::describe_plant() const {
   scenario.plant.globs = {};
   // Messages between hosts hold the program's own structures, so the hosts must run the same executable.
   return fmt::format("up {} {}\n{}\n{}", state_.endpoints.http_port, state_.endpoints.modbus_port,
-                     format_scenario(scenario), compute_checksum_text(read_file("/proc/self/exe")));
+                     format_scenario(scenario), get_program_checksum());
 }
 
 void HostDirectory::create_initial_files(const PlantConfig& plant) const {
