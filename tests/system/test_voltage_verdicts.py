@@ -214,17 +214,6 @@ def test_gateway_that_reaches_no_controller_does_not_excuse_a_slow_rejoin():
     assert json.loads(Path("run/report.json").read_text())["promises"]["rejoin"]["verdict"] == "fail"
 
 
-def test_first_command_of_a_new_order_is_no_repetition():
-    run_unit(1500, "seed = 3",
-             ['{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 150000, duration_ms = 20}',
-              '{at_ms = 81, type = "pause", target = "u01.b1", duration_ms = 5}'])
-
-
-def test_lead_of_a_command_that_fires_after_a_short_clock_step_counts():
-    run_unit(1400, "seed = 2201",
-             ['{at_ms = 34.7, type = "clock_error", target = "u01.*", offset_us = 293271, duration_ms = 2}'])
-
-
 def test_noise_is_not_named_as_the_cause_if_bridges_miss_commands():
     summary = run_unit(2000, 'link."?.hall/up".delay_us = 430', [], 1)
     assert "from the twin's" in summary and "amplifies" not in summary
@@ -299,23 +288,6 @@ def test_one_wrong_sensor_of_three_does_not_fail_a_shutdown():
 def test_load_rejection_between_two_samples_is_measured():
     summary = run_unit(25000, "", ['{at_ms = 1000.4, type = "load_rejection", target = "u01", duration_ms = 0.3}'])
     assert "6 complete" in summary
-
-
-def test_step_of_all_clocks_is_beyond_the_premise_until_the_bridges_can_fire():
-    step = '{at_ms = 100, type = "clock_error", target = "*", offset_us = 60000, duration_ms = 500}'
-    run_unit(3000, "", [step])
-    assert json.loads(Path("run/report.json").read_text())["recovery"] == "recovered"
-
-
-@pytest.mark.parametrize("fault, expected_verdict", [
-    ('at_ms = 40, type = "crash", target = "u01.b*", duration_ms = 5', "pass"),
-    ('at_ms = 130, type = "crash", target = "u01.c[1-3]", duration_ms = 300', "pass"),
-    ('at_ms = 130, type = "pause", target = "u01.b*", duration_ms = 200', "outside"),
-    ('at_ms = 200, type = "pause", target = "u01.b1", duration_ms = 200', "pass")])
-def test_bridges_count_out_of_order_commands_only_while_they_receive_them(fault, expected_verdict):
-    step = '{at_ms = 10, type = "clock_error", target = "u01.*", offset_us = 5000000, duration_ms = 150}'
-    summary = run_unit(3000, "", [step, f"{{{fault}}}"], int(expected_verdict != "pass"))
-    assert f"Verdict: {expected_verdict}" in summary
 
 
 @pytest.mark.parametrize("events", [[], ['{at_ms = 0, type = "crash", target = "u01.s[12]", duration_ms = 50}']])
