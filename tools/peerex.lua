@@ -19,7 +19,7 @@ local TOPICS = enumerate({
   "alarm",
 })
 local MODES = enumerate({ "voltage", "field_current", "reactive_power", "power_factor", "off" })
-local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
+local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, int32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
 
 -- A layout lists { offset, type, name, optional value names }. The type "bytes" takes the rest of the frame.
 -- A field with the offset false exists only in older versions.
@@ -79,7 +79,7 @@ local MESSAGES = {
     { 57, "uint8", "source_mask" }, { 58, "uint8", "is_caught_up" }, { 64, "bytes", "items" },
   },
   status = {
-    { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" },
+    { 0, "int64", "uptime_cycles" }, { 8, "uint16", "active_alarm_count" }, { 12, "int32", "clock_lead_cycles" },
     { 16, "bytes", "event_count_and_detail" },
   },
   alarm = {

@@ -246,8 +246,6 @@ def test_log_of_an_erased_gateway_is_stale_until_it_has_copied_its_peer():
         assert first_row in plant.fetch_json("alarms")["log"]
 
 
-# Not strict: the alarm has arrived if the host delays the last request by 1.7 s.
-@pytest.mark.xfail(strict=False, reason="journal/slow-sensors-with-second-fault-hide-trip.md")
 @pytest.mark.parametrize("fault_type, parameter", [("isolate", "from=u01.c*"), ("clock_error", "offset_us=2000000")])
 def test_trip_is_alarmed_or_stale_while_slow_sensors_have_a_second_fault(fault_type, parameter):
     with start_plant(*SMALL_PLANT) as plant:

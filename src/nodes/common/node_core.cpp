@@ -74,6 +74,7 @@ void NodeCore::publish_status() {
   const StepIndex step = participant_.get_step();
   const StatusMessage message{.uptime_cycles = step,
                               .active_alarm_count = static_cast<std::uint16_t>(alarm_publisher_.get_active_count()),
+                              .clock_lead_cycles = clock_lead_cycles_,
                               .alarm_event_count = alarm_publisher_.get_event_count()};
   if (!Writer<StatusMessage>(participant_).write_with_tail(message, {status_detail_.data(), status_detail_.size()}))
     return;
@@ -87,7 +88,7 @@ void NodeCore::publish_status() {
 template <typename Archive>
 void NodeCore::serialize(Archive& archive) {
   archive(participant_, alarms_, status_step_, has_unsent_alarms_, is_deadline_missed_, had_expired_message_,
-          periodic_status_step_, last_status_step_, status_detail_, alarm_publisher_);
+          periodic_status_step_, last_status_step_, clock_lead_cycles_, status_detail_, alarm_publisher_);
   for (const AlarmSet::Entry& entry : alarms_.get_entries())
     archive.require(is_valid_alarm(plant_, entry.state), "a node's alarm is invalid");
 }

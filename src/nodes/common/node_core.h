@@ -76,6 +76,8 @@ class NodeCore {
 
   /// Sets the role-specific part of the status, of at most kMaxStatusDetailBytes.
   void set_status_detail(ByteView detail);
+  /// Sets StatusMessage::clock_lead_cycles.
+  void set_clock_lead(std::int32_t lead_cycles) { clock_lead_cycles_ = lead_cycles; }
 
   /// Publishes the status ahead of its period: in this step, or as soon as the status rate limit allows.
   /// Call it before is_status_due().
@@ -100,6 +102,7 @@ class NodeCore {
   Participant participant_;
   StepIndex periodic_status_step_;
   StepIndex last_status_step_ = 0;
+  std::int32_t clock_lead_cycles_ = 0;
   StaticVector<std::byte, kMaxStatusDetailBytes> status_detail_;
   const PlantConfig& plant_;
   AlarmPublisher alarm_publisher_;

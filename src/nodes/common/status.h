@@ -15,7 +15,9 @@ struct StatusMessage {
   /// The steps that the node has run since it booted.
   std::int64_t uptime_cycles = 0;
   std::uint16_t active_alarm_count = 0;
-  std::array<std::uint8_t, 6> padding{};
+  std::array<std::uint8_t, 2> padding{};
+  /// How far the frame's cycle is ahead of the other nodes' clocks. Only sensors measure it.
+  std::int32_t clock_lead_cycles = 0;
   /// The changes of the node's alarms since it booted.
   std::uint64_t alarm_event_count = 0;
 };

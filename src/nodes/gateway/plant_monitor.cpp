@@ -41,16 +41,15 @@ void PlantMonitor::step(std::int64_t now, TimeNs step_interval_ns, std::span<con
   if (!clock_offset_) clock_offset_ = core_.get_participant().get_cycle() - now;
   if (versions_.step(now)) ++view_revision_;
   statuses_.update_cache();
-  Reader<StatusMessage>(core_.get_participant()).for_each([this](const StatusMessage&, const MessageInfo& info) {
-    receive_status(info);
-  });
+  Reader<StatusMessage>(core_.get_participant())
+      .for_each([this](const StatusMessage& message, const MessageInfo& info) { receive_status(message, info); });
   alarms_.step(completions, versions_.get_store().has_disk_error());
   if (core_.get_participant().get_step() % kLinkCheckPeriodCycles == 0) check_links();
 }
 
-void PlantMonitor::receive_status(const MessageInfo& info) {
+void PlantMonitor::receive_status(const StatusMessage& message, const MessageInfo& info) {
   arrival_times_[info.source] = last_arrival_time_ = now_;
-  const std::int64_t publication_time = find_publication_time(info);
+  const std::int64_t publication_time = find_publication_time(info, message.clock_lead_cycles);
   const NodeStatus* const cached_status = statuses_.find_status(info.source);
   if (cached_status != nullptr && cached_status->cycle == info.cycle)
     publication_times_[info.source] = publication_time;
@@ -69,7 +68,7 @@ void PlantMonitor::receive_status(const MessageInfo& info) {
     driven = {version, std::max(driven.time, publication_time)};
 }
 
-std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info) {
+std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info, Cycle clock_lead_cycles) {
   const Cycle cycle = core_.get_participant().get_cycle();
   if (layout_.get_role(info.source) == NodeRole::kController) {
     if (info.cycle >= cycle - kMaxClockDifferenceCycles && info.cycle <= cycle + kMaxClockDifferenceCycles) {
@@ -80,7 +79,7 @@ std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info) {
     is_measuring_offset_ = now_ - clock_agreement_time_ > kStatusWaitCycles;
     if (is_measuring_offset_) versions_.request_poll(info.source);
   }
-  return std::min(now_, info.cycle - *clock_offset_);
+  return std::min(now_, info.cycle - clock_lead_cycles - *clock_offset_);
 }
 
 void PlantMonitor::add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply) {

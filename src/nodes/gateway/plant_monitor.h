@@ -43,9 +43,9 @@ class PlantMonitor {
     std::int64_t time = 0;
   };
 
-  void receive_status(const MessageInfo& info);
+  void receive_status(const StatusMessage& message, const MessageInfo& info);
   /// Returns the value of now_ at which a frame that has arrived in this step was published.
-  [[nodiscard]] std::int64_t find_publication_time(const MessageInfo& info);
+  [[nodiscard]] std::int64_t find_publication_time(const MessageInfo& info, Cycle clock_lead_cycles);
   void check_links();
   [[nodiscard]] bool has_status_since_interruption(NodeId node) const;
   /// Returns whether the node has not been heard since the interruption, and that does not yet show it to be down.

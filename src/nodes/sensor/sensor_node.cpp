@@ -3,6 +3,7 @@
 #include "core/prefetch.h"
 #include "core/state_archive.h"
 #include "nodes/messages/sample.h"
+#include "nodes/sensor/clock_lead_meter.h"
 #include "nodes/sensor/contact_alarms.h"
 #include "nodes/sensor/contact_detector.h"
 #include "nodes/sensor/uploader.h"
@@ -20,6 +21,7 @@ class SensorNode final : public Node {
   explicit SensorNode(const BootContext& context)
       : detector_(context.plant.recorder),
         contacts_(context),
+        clock_lead_(from_us(context.plant.timing.cycle_us)),
         ring_(get_ring_capacity(context.plant)),
         announcer_(context, core_),
         core_(context),
@@ -58,7 +60,11 @@ class SensorNode final : public Node {
     }
 
     contacts_.update_alarms(reading, core_);
-    if (core_.is_status_due()) core_.set_status_detail(get_bytes(sample));
+    clock_lead_.read_heartbeats(core_.get_participant(), input.step_interval_ns);
+    if (core_.is_status_due()) {
+      core_.set_status_detail(get_bytes(sample));
+      core_.set_clock_lead(clock_lead_.get_lead_cycles(input.cycle));
+    }
     core_.end_step(output);
   }
 
@@ -70,8 +76,8 @@ class SensorNode final : public Node {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(core_, is_transferring_, is_disk_failing_, contact_detector_, detector_, contacts_, cycle_, ring_,
-            announcer_, disk_, uploader_, recorder_);
+    archive(core_, is_transferring_, is_disk_failing_, contact_detector_, detector_, contacts_, clock_lead_, cycle_,
+            ring_, announcer_, disk_, uploader_, recorder_);
   }
 
  private:
@@ -89,6 +95,7 @@ class SensorNode final : public Node {
   ContactDetector contact_detector_;
   VoltageDetector detector_;
   ContactAlarms contacts_;
+  ClockLeadMeter clock_lead_;
   Cycle cycle_ = kNoCycle;
   SampleRing ring_;
   TriggerAnnouncer announcer_;

@@ -79,7 +79,10 @@ bool PlantModel::is_node_stale(NodeId node) const {
 }
 
 bool PlantModel::is_node_hidden(NodeId node) const {
-  if (!view_.nodes[node].is_outdated()) return false;
+  const NodeView& view = view_.nodes[node];
+  if (!view.is_outdated()) return false;
+  // Late statuses show that the node runs, even if its unit cannot hear it.
+  if (!view.is_silent() && view.delay_cycles > kStatusPeriodCycles) return true;
   // The cut that hides a unit's node from this gateway can hide it from the other services too.
   const UnitId unit = plant_.layout.get_unit(node);
   const auto confirms_death = [&](NodeId observer) {

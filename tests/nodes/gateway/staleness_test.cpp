@@ -136,6 +136,31 @@ TEST(Staleness, SlowControllerDoesNotSupplyTheUnitsValues) {
   });
 }
 
+TEST(Staleness, SlowSensorsWithASecondFaultLeaveTheUnitAndTheAlarmsStale) {
+  for (const std::string_view fault :
+       {R"(type = "isolate", from = "u01.c*")", R"(type = "clock_error", offset_us = 300000)",
+        R"(type = "clock_error", offset_us = 5000000)"}) {
+    const std::string events = fmt::format(
+        R"({{at_ms = 10, type = "slow", target = "u01.s*", delay_us = 300000}}, {{at_ms = 10, target = "u01.s*", {}}})",
+        fault);
+    observe_gateway(500, 800, events, [&](double time_ms, const PlantModel& model) {
+      ASSERT_TRUE(model.summarize_unit(0).is_stale && model.are_alarms_stale()) << fault << " at " << time_ms;
+    });
+  }
+}
+
+TEST(Staleness, SensorsStayCurrentWithALeadingClockOrLateHeartbeats) {
+  for (const std::string_view fault :
+       {R"(type = "clock_error", target = "u01.s*", offset_us = 300000, duration_ms = 400)",
+        R"(type = "clock_error", target = "archive?", offset_us = -300000)",
+        R"(type = "slow", target = "u01.c?", delay_us = 300000)"}) {
+    observe_gateway(200, 800, fmt::format("{{at_ms = 210, {}}}", fault), [&](double time_ms, const PlantModel& model) {
+      const PlantView& view = model.get_view();
+      ASSERT_FALSE(view.nodes[view.units[0].sensors[0].node].is_outdated()) << fault << " at " << time_ms;
+    });
+  }
+}
+
 TEST(Staleness, StepOfTheGatewaysClockDoesNotAgeTheStatuses) {
   constexpr std::string_view kEvent = R"({at_ms = 10, type = "clock_error", target = "gateway1", offset_us = 5000000})";
   EXPECT_GE(count_current_steps(5200, 500, kEvent, [](const UnitSummary&) { return true; }), 300);
