@@ -36,7 +36,7 @@ def test_connection_limit_closes_idle_connections_before_a_download_in_progress(
         plant.inject_fault("trigger_record", "u01")
         download = send_request(f"records/{plant.wait_for_records('u01', 1)[0]['name']}.dat")
         size = 0
-        for _ in range(140):
+        for _ in range(540):
             send_request("records?limit=0").read()
             size += len(download.read(8192))
         assert size + len(download.read()) == int(download.headers["Content-Length"]) > 9_000_000

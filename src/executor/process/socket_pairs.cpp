@@ -1,10 +1,10 @@
 #include "executor/process/socket_pairs.h"
 
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include "core/error.h"
+#include "core/resource_limits.h"
 #include "executor/process/step_transport.h"
 
 namespace peerex {
@@ -31,10 +31,7 @@ struct EndMessage {
 
 SocketPairs::SocketPairs(FrameSocketContext& context, std::size_t node_count)
     : context_(context), boot_counts_(node_count * sizeof(std::uint32_t)), ends_(node_count) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_open_file_limit();
   auto [sender, receiver] = open_socket_pair();
   sender_ = std::move(sender);
   receiver_ = std::move(receiver);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <netinet/tcp.h>
 
+#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -107,6 +108,16 @@ HttpResponse make_error_response(HttpStatus status, std::string_view message) {
   return response;
 }
 
+HttpResponse make_busy_response(const HttpRequest& request) {
+  nlohmann::json body{{"error", fmt::format("the gateway is serving {} other requests; this one changed nothing",
+                                            kMaxActiveRequestCount)},
+                      {"reason", get_name(ReplyReason::kOverloaded)}};
+  // Another attempt with the same request_id can still take effect.
+  if (request.method() == http::verb::post && request.target().ends_with("/setpoint"))
+    body["result"] = get_name(SetpointResult::kUnknown);
+  return make_json_response(body, HttpStatus::service_unavailable);
+}
+
 HttpResponse make_parse_error_response(const boost::system::error_code& error) {
   if (error == http::error::body_limit)
     return make_error_response(HttpStatus::payload_too_large, fmt::format("the body exceeds {} bytes", kMaxBodyBytes));
@@ -153,6 +164,7 @@ Awaitable<HttpResponse> handle_request(FrontEnd& front_end, ClientConnection& co
                                        WallTime arrival_time, http::fields& headers) {
   try {
     check_origin(front_end.get_options().endpoints, request, headers);
+    if (!connection.admit_request()) co_return make_busy_response(request);
     co_return co_await dispatch_request(front_end, connection, request, arrival_time, headers);
   } catch (const HttpError& error) {
     co_return make_error_response(error.status, error.what());
@@ -172,7 +184,6 @@ Awaitable<void> close_gracefully(boost::beast::tcp_stream& stream) {
     co_await stream.async_read_some(asio::buffer(discarded), asio::redirect_error(asio::use_awaitable, error));
 }
 
-/// A connection counts as idle only since the client last accepted data.
 Awaitable<void> write_response(ClientConnection& connection, const HttpResponse& response) {
   setsockopt(connection.stream.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
              sizeof kMaxUnsentBytes);
@@ -180,7 +191,6 @@ Awaitable<void> write_response(ClientConnection& connection, const HttpResponse&
   while (!serializer.is_done()) {
     connection.stream.expires_after(kResponseTimeout);
     co_await http::async_write_some(connection.stream, serializer, asio::use_awaitable);
-    connection.idle_since = std::chrono::steady_clock::now();
   }
 }
 
@@ -192,6 +202,13 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
   auto buffer = asio::dynamic_buffer(receive_buffer, kMaxHeaderBytes + kMaxBodyBytes);
   boost::system::error_code error;
   stream.expires_after(kRequestTimeout);
+  if (receive_buffer.empty()) {
+    connection.idle_since = std::chrono::steady_clock::now();
+    co_await asio::async_read(stream, buffer, asio::transfer_at_least(1),
+                              asio::redirect_error(asio::use_awaitable, error));
+    connection.idle_since = WallTime::max();
+    if (error) co_return false;
+  }
   co_await http::async_read_header(stream, buffer, parser, asio::redirect_error(asio::use_awaitable, error));
   if (!error && !parser.is_done() && boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     const HttpResponse interim_response(HttpStatus::continue_, parser.get().version());
@@ -205,21 +222,21 @@ Awaitable<bool> serve_http_request(FrontEnd& front_end, ClientConnection& connec
   if (error) {
     response = make_parse_error_response(error);
   } else {
-    connection.idle_since = WallTime::max();
     const WallTime arrival_time = connection.arrival_clock.get_arrival_time(buffer.size());
     convert_to_origin_form(parser.get());
     response = co_await handle_request(front_end, connection, parser.get(), arrival_time, headers);
-    connection.idle_since = std::chrono::steady_clock::now();
     response.version(parser.get().version());
   }
   for (const auto& header : headers) response.set(header.name_string(), header.value());
   response.set(http::field::date, fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
   response.set(http::field::cache_control, "no-store");
   response.set("X-Content-Type-Options", "nosniff");
-  response.keep_alive(!error && parser.get().keep_alive());
+  if (response.result() == HttpStatus::service_unavailable) response.set(http::field::retry_after, "1");
+  response.keep_alive(!error && parser.get().keep_alive() && !connection.is_port_full());
   response.prepare_payload();
   if (parser.get().method() == http::verb::head) response.body().clear();
   co_await write_response(connection, response);
+  connection.has_active_request = false;
   if (!response.keep_alive()) co_await close_gracefully(stream);
   co_return response.keep_alive();
 }

@@ -160,7 +160,9 @@ Awaitable<bool> serve_modbus_request(FrontEnd& front_end, ClientConnection& conn
   boost::beast::tcp_stream& stream = connection.stream;
   // A poller may be idle for any time. The connection limit closes the connections of clients that are gone.
   stream.expires_never();
+  connection.idle_since = std::chrono::steady_clock::now();
   co_await asio::async_read(stream, asio::buffer(bytes, 1), asio::use_awaitable);
+  connection.idle_since = WallTime::max();
   stream.expires_after(kFrameTimeout);
   co_await asio::async_read(stream, asio::buffer(bytes + 1, kUnitOffset - 1), asio::use_awaitable);
   const std::size_t size = kUnitOffset + load_big_u16(bytes + kLengthOffset);
@@ -171,9 +173,10 @@ Awaitable<bool> serve_modbus_request(FrontEnd& front_end, ClientConnection& conn
   if (bytes[kFunctionOffset] >= kExceptionFlag) co_return false;
 
   const Frame request(bytes, size);
-  connection.idle_since = WallTime::max();
-  ModbusResult result = co_await execute_request(front_end, request, connection.arrival_clock.get_arrival_time(0));
-  connection.idle_since = std::chrono::steady_clock::now();
+  const WallTime arrival_time = connection.arrival_clock.get_arrival_time(0);
+  ModbusResult result = tl::unexpected(MODBUS_EXCEPTION_SLAVE_OR_SERVER_BUSY);
+  if (connection.admit_request()) result = co_await execute_request(front_end, request, arrival_time);
+  connection.has_active_request = false;
   co_return send_reply(stream.socket().native_handle(), request, std::move(result));
 }
 

@@ -7,6 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "core/diagnostic.h"
+#include "core/resource_limits.h"
 
 namespace peerex {
 namespace {
@@ -14,7 +15,9 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr std::size_t kMaxConnectionCount = 128;
+/// A client that has paused for less may be about to send its next request.
+constexpr std::chrono::seconds kMinIdleTime{1};
+constexpr std::chrono::milliseconds kFullPortPollInterval{1};
 constexpr std::chrono::milliseconds kRetryInterval{200};
 constexpr std::chrono::milliseconds kArrivalSampleInterval{100};
 
@@ -45,7 +48,7 @@ Awaitable<void> serve_connection(FrontEnd& front_end, ClientConnection& connecti
   for (bool is_open = true; is_open;) is_open = co_await serve_request(front_end, connection, receive_buffer);
 }
 
-Awaitable<void> sample_arrivals(const std::vector<std::shared_ptr<ClientConnection>>& connections) {
+Awaitable<void> sample_arrivals(const ClientConnection::List& connections) {
   while (true) {
     co_await sleep_for(kArrivalSampleInterval);
     for (const auto& connection : connections) {
@@ -58,7 +61,33 @@ bool is_abandoned(const std::shared_ptr<ClientConnection>& connection) {
   return connection->is_queued && connection->is_shut_down();
 }
 
+Awaitable<void> wait_for_free_connection(ClientConnection::List& connections) {
+  while (connections.size() >= kMaxConnectionCount) {
+    const auto oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
+    boost::system::error_code error;
+    if ((*oldest)->idle_since <= std::chrono::steady_clock::now() - kMinIdleTime &&
+        (*oldest)->stream.socket().available(error) == 0) {
+      (*oldest)->stream.close();
+      connections.erase(oldest);
+    } else {
+      co_await sleep_for(kFullPortPollInterval);
+    }
+  }
+}
+
 }  // namespace
+
+bool ClientConnection::admit_request() {
+  if (std::ranges::count_if(port_connections, &ClientConnection::has_active_request) >=
+      std::ptrdiff_t{kMaxActiveRequestCount}) {
+    const auto abandoned = std::ranges::find_if(port_connections, is_abandoned);
+    if (abandoned == port_connections.end()) return false;
+    (*abandoned)->stream.close();
+    port_connections.erase(abandoned);
+  }
+  has_active_request = true;
+  return true;
+}
 
 bool ClientConnection::is_shut_down() {
   pollfd request{stream.socket().native_handle(), POLLRDHUP, 0};
@@ -68,7 +97,8 @@ bool ClientConnection::is_shut_down() {
 Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
   const tcp::endpoint endpoint(asio::ip::make_address(front_end.get_options().endpoints.address), port);
   tcp::acceptor acceptor = co_await open_acceptor(endpoint);
-  std::vector<std::shared_ptr<ClientConnection>> connections;
+  raise_open_file_limit();
+  ClientConnection::List connections;
   front_end.spawn_task(sample_arrivals(connections));
   while (true) {
     boost::system::error_code error;
@@ -77,18 +107,12 @@ Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer 
       co_await sleep_for(kRetryInterval);
       continue;
     }
-    const auto connection = std::make_shared<ClientConnection>(
-        ClientConnection{boost::beast::tcp_stream(std::move(socket)), std::chrono::steady_clock::now()});
+    co_await wait_for_free_connection(connections);
+    const auto connection =
+        std::make_shared<ClientConnection>(ClientConnection{boost::beast::tcp_stream(std::move(socket)), connections});
     connections.push_back(connection);
     asio::co_spawn(acceptor.get_executor(), serve_connection(front_end, *connection, serve_request),
                    [&connections, connection](const std::exception_ptr&) { std::erase(connections, connection); });
-    if (connections.size() > kMaxConnectionCount) {
-      auto oldest = std::ranges::find_if(connections, is_abandoned);
-      if (oldest == connections.end())
-        oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
-      (*oldest)->stream.close();
-      connections.erase(oldest);
-    }
   }
 }
 
