@@ -62,6 +62,11 @@ struct MachineObservation {
   std::uint8_t twin_plugin_failure : 4 = 0;
   /// This cycle's exchange reported a new trip or pole slip in another station of the cascade.
   std::uint8_t remote_failed : 1 = 0;
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_bytes(this, sizeof *this);
+  }
 };
 
 }  // namespace peerex

@@ -151,6 +151,10 @@ class LanCounters {
   /// Appends the load sample that is due at LoadSeries::get_next_sample_time().
   void sample_load();
 
+  /// Omits the down ports, which follow from the active events.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   static constexpr TimeNs kShortLatencyLimitNs = 128 * kMicrosecond;
   /// The limits of the queue delay buckets are multiples of this.

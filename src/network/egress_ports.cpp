@@ -73,12 +73,17 @@ inline void EgressPorts::release_unused_detail(PortId port) {
 }
 
 void EgressPorts::set_condition(PortId port, const PortCondition& condition, TimeNs now_ns) {
-  PortDetail& detail = acquire_detail(port);
+  acquire_detail(port);
+  set_faults(port, condition, now_ns);
+  update_port_flags(port);
+}
+
+void EgressPorts::set_faults(PortId port, const PortCondition& condition, TimeNs now_ns) {
+  PortDetail& detail = get_detail(port);
   const std::uint64_t port_seed = derive_port_seed(seed_, lan_, port);
   if (!detail.faults) detail.faults = std::make_unique<PortFaults>(network_, flows_, copies_, port_seed);
   fast_path_.set_noise(port, {condition.noise_events, port_seed});
   detail.faults->set_condition(condition, now_ns);
-  update_port_flags(port);
 }
 
 void EgressPorts::set_tap(PortId port, const std::function<void(const Delivery&)>& tap) {

@@ -57,6 +57,10 @@ class EgressPorts {
   /// Frees the packets of the duplicates and babble that have left the LAN. Amortised O(1) per packet.
   void release_packet_copies();
 
+  /// Transfers every frame inside the LAN. Loading requires new ports, and the `condition` of the saved instant.
+  template <typename Archive>
+  void transfer_state(Archive& archive, PacketReferences& packets, const LanCondition& condition, TimeNs now_ns);
+
  private:
   enum class Preemptable : std::uint8_t { kNone, kTransmitting, kInterrupted };
 
@@ -138,8 +142,15 @@ class EgressPorts {
   /// Requires that the parent switch sends no more frames with earlier times.
   bool advance_down_group(PortGroup& group, TimeNs time_ns);
 
+  // lan_serialization.cpp
+
+  template <typename Archive>
+  void transfer_queues(Archive& archive, PortDetail& detail, FrameTransfer& frames);
+
   // egress_ports.cpp
 
+  /// Requires that the port has a detail.
+  void set_faults(PortId port, const PortCondition& condition, TimeNs now_ns);
   /// Also splits the port's bundle.
   PortDetail& acquire_detail(PortId port);
   /// Requires that the port has no deferred work and is not listed.

@@ -85,6 +85,7 @@ struct Delivery {
 using LinkTap = std::function<void(const Delivery&, TimeNs watermark_ns)>;
 
 class LanCounters;
+class PacketReferences;
 class ScheduleMonitor;
 
 /// Emulates the links and switches of one LAN. The two LANs share no state, so they can run on different threads.
@@ -126,6 +127,11 @@ class Lan {
   [[nodiscard]] const LanCounters& get_counters() const;
   [[nodiscard]] LanCounters& get_counters();
   [[nodiscard]] const ScheduleMonitor& get_schedule_monitor() const;
+
+  /// Saves or loads the state at the last advance() limit, except the taps. Loading requires a LAN that has carried
+  /// nothing and has no tap. `events` are as in set_active_events().
+  template <typename Archive>
+  void transfer_state(Archive& archive, PacketReferences& packets, std::span<const Event* const> events);
 
  private:
   struct State;

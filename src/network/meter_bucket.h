@@ -22,6 +22,11 @@ class MeterBucket {
   /// Requires is_full(time_ns).
   void consume_from_full(TimeNs time_ns, TimeNs cost_ns) { full_time_ns_ = time_ns + cost_ns; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(full_time_ns_);
+  }
+
  private:
   TimeNs full_time_ns_ = -kNever;
 };

@@ -62,6 +62,13 @@ struct alignas(kCacheLineBytes) Port {
   [[nodiscard]] bool is_bundle() const { return receiver_count > 1; }
   [[nodiscard]] bool has_receiver(DeviceId device) const { return unsigned{device} - receiver < receiver_count; }
   [[nodiscard]] TimeNs get_arrival_time() const { return busy_until_ns + delay_ns; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(control_usage, busy_until_ns, background_end_ns, mode);
+    archive.require(mode <= PortMode::kInactive, "a port's mode is out of range");
+    if constexpr (Archive::kIsLoading) update_limit();
+  }
 };
 static_assert(sizeof(Port) == kCacheLineBytes);
 

@@ -106,6 +106,10 @@ class PortFaults {
   }
   void visit_frames(const FrameVisitor& visit) const;
 
+  /// Loading requires that the saved condition has been set.
+  template <typename Archive>
+  void transfer_state(Archive& archive, FrameTransfer& frames);
+
  private:
   struct Babble {
     /// The next repetition; its time is kNever while the port does not babble in the class.

@@ -98,6 +98,9 @@ class PortGroups {
     active_groups_.reset(group.sweep_index);
   }
 
+  template <typename Archive>
+  void transfer_state(Archive& archive, FrameTransfer& frames);
+
  private:
   using Bitset = boost::dynamic_bitset<>;
 

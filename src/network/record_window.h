@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <tuple>
 #include <vector>
@@ -34,6 +35,16 @@ class RecordWindow {
   /// Includes the added transmissions in the peak. Requires that no later call adds one that starts before them.
   void update_peak();
   [[nodiscard]] const SharedRecordPeak& get_peak() const { return peak_; }
+
+  /// Only after update_peak().
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(transmissions_, peak_);
+    archive.transfer_fixed(byte_counts_);
+    const auto has_port = [this](const auto& entry) { return entry.port < byte_counts_.size(); };
+    archive.require(has_port(peak_) && std::ranges::all_of(transmissions_, has_port),
+                    "a record transmission has no port");
+  }
 
  private:
   struct Transmission {

@@ -35,6 +35,14 @@ class ScheduleMonitor {
   /// True if traffic beyond the token buckets may have passed a flow's first switch.
   [[nodiscard]] bool has_unmetered_traffic() const { return has_unmetered_traffic_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    for (Release& release : releases_) archive(release.next_time_ns);
+    archive(max_duplicate_delay_ns_, irregular_sources_, disturbance_end_ns_, is_fault_active_, has_unmetered_traffic_);
+    archive.require(irregular_sources_.empty() || *irregular_sources_.rbegin() < plant_.layout.get_node_count(),
+                    "an irregular source is no node");
+  }
+
  private:
   struct Release {
     TimeNs next_time_ns = -kNever;

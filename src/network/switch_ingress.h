@@ -97,6 +97,10 @@ class SwitchIngress {
   /// Discards the frames that the switch holds, and refills its token buckets.
   void reset_switch(DeviceId switch_device);
 
+  /// The meters. EgressPorts transfers the frames.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   /// What the data path needs of a Flow.
   struct Stream {

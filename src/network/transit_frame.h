@@ -76,6 +76,8 @@ struct TransitFrame : FrameProperties {
   std::uint16_t hop_index = 0;
 };
 
+class FrameTransfer;
+
 using FrameVisitor = std::function<void(const FrameProperties&)>;
 
 }  // namespace peerex

@@ -46,6 +46,11 @@ class CascadeGrid {
   /// Returns the grid at the station's bus. `isolated` is what the station's own GridSchedule gives.
   [[nodiscard]] GridEquivalent get_equivalent(const GridEquivalent& isolated, MachineSet set) const;
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_fixed(schedules_, injections_);
+  }
+
  private:
   int station_;
   TimeNs interval_ns_;

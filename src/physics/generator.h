@@ -97,6 +97,11 @@ class Generator {
   /// Closes the breaker as an ideal synchroniser does: unloaded, at the speed of `bus` and in phase with it.
   void close_breaker(const BusState& bus);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(state_, start_rate_, rotor_, source_pu_, susceptance_pu_, supply_, start_output_, end_output_, turbine_);
+  }
+
  private:
   struct State {
     /// E'q, psi_kd, and psi_kq, which in GENSAL is E''d.

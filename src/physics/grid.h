@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -73,6 +75,19 @@ class GridSchedule {
   /// Returns the equivalent without its source.
   [[nodiscard]] const GridEquivalent& get_circuit() const { return circuit_; }
   [[nodiscard]] bool is_load_rejected(UnitId unit) const { return rejected_units_[unit]; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(pending_events_, active_events_);
+    const auto is_valid = [](const ScheduledEvent& event) {
+      return event.target < kMaxUnitsPerStation || event.type != EventType::kLoadRejection;
+    };
+    archive.require(std::ranges::all_of(active_events_, is_valid) &&
+                        std::ranges::all_of(std::views::values(pending_events_), is_valid),
+                    "a load rejection has no unit");
+    if constexpr (Archive::kIsLoading) update_circuit();
+    archive(next_change_ns_);
+  }
 
  private:
   struct ScheduledEvent {

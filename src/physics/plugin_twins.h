@@ -41,6 +41,12 @@ class PluginTwins {
   [[nodiscard]] PluginFailure get_failure(UnitId unit) const { return failures_[unit]; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive.transfer_fixed(jobs_, failures_);
+    archive(is_stopped_);
+  }
+
  private:
   struct Twin {
     UnitId unit;

@@ -19,6 +19,11 @@ class Protection {
   /// One bit for each Trip. A trip is permanent.
   [[nodiscard]] std::uint8_t get_trip_mask() const { return trip_mask_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(overvoltage_timer_.elapsed_s, loss_of_field_timer_.elapsed_s, trip_mask_);
+  }
+
  private:
   struct Timer {
     double delay_s;

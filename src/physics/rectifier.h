@@ -51,6 +51,11 @@ class Rectifier {
   /// Returns mean over maximum current of the conducting bridges, or 0 if none conducts.
   [[nodiscard]] double get_sharing_ratio() const { return sharing_ratio_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(shares_, mean_share_, sharing_ratio_);
+  }
+
  private:
   using BridgeValues = std::array<double, kMaxBridgesPerUnit>;
 

@@ -9,6 +9,7 @@
 #include "core/error.h"
 #include "core/prefetch.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 #include "physics/grid.h"
 #include "physics/load_flow.h"
 #include "physics/plugin_twins.h"
@@ -77,6 +78,12 @@ struct Unit {
     return setpoint.mode == ControlMode::kVoltage
                ? twin_regulator.remove_compensation(plant.measurement, setpoint.value_pu)
                : get_reference_pu(plant.measurement);
+  }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(has_fired, has_twin_started, plant, rectifier, bus_voltage_pu, grid_phase_turns, envelope, pending_steps);
+    archive(twin, delayed_twin_measurement, setpoint, twin_limiter_mask, twin_state);
   }
 };
 
@@ -172,6 +179,13 @@ class StationPhysics::Implementation {
       snapshots[index].machine.twin_plugin_failure = static_cast<std::uint8_t>(plugin_twins_->get_failure(index));
     }
     time_ns_ += cycle_ns_;
+  }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(time_ns_, awaits_synchronisation_, has_breaker_tripped_, failure_count_, last_grid_, grid_phase_turns_);
+    archive(schedule_, cascade_, generators_, twin_generators_, plugin_twins_);
+    archive.transfer_fixed(units_);
   }
 
  private:
@@ -428,5 +442,11 @@ void StationPhysics::end_event(const Event& event, TimeNs end_ns) { implementati
 void StationPhysics::step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots) {
   implementation_->step(firings, snapshots);
 }
+
+template <typename Archive>
+void StationPhysics::serialize(Archive& archive) {
+  archive(*implementation_);
+}
+PEEREX_INSTANTIATE_SERIALIZE(StationPhysics);
 
 }  // namespace peerex

@@ -56,6 +56,9 @@ class StationPhysics {
   /// Computes the next step n. firings[u] is unit u's firing at (n - 1) * cycle + its phase.
   void step(std::span<const UnitFiring> firings, std::span<UnitSnapshot> snapshots);
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -20,6 +20,12 @@ class Transducer {
   /// The noise depends only on the seed, the sensor and the time, so a reading that is discarded changes no later one.
   void read(const UnitSnapshot& snapshot, WaveformSynthesiser& synthesiser, SensorReading& reading);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(faults_);
+    archive.require(!faults_ || !faults_->empty(), "a faulty transducer has no interval");
+  }
+
  private:
   struct FaultParameters {
     SensorFaultMode mode;

@@ -17,6 +17,11 @@ class HydroGovernor {
   /// Returns the mechanical power after `step_s`. With the breaker open the reference is rated speed at no load.
   double step(double speed_deviation_pu, bool is_breaker_closed, double step_s);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(reference_pu_, dispatch_pu_, filtered_error_pu_, desired_gate_pu_, gate_pu_, flow_pu_);
+  }
+
  private:
   GovernorConfig config_;
   /// The gate opening that the droop gives at rated speed, and its initial value.
@@ -40,6 +45,11 @@ class Turbine {
   void step(double speed_deviation_pu, bool is_breaker_closed, double step_s);
   /// Continues at no load, as after a synchronisation.
   void unload(double speed_deviation_pu);
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(output_pu_, dispatch_pu_, governor_);
+  }
 
  private:
   bool is_output_power_;

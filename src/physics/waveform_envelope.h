@@ -40,6 +40,12 @@ struct EnvelopeSteps {
   }
 
   [[nodiscard]] std::span<const EnvelopeStep> get_steps() const { return std::span(elements).first(count); }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    count = archive.transfer_count(count, elements.size());
+    archive.transfer_elements(std::span(elements).first(count));
+  }
 };
 
 }  // namespace peerex

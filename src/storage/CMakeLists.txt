@@ -1,1 +1,1 @@
-peerex_add_module(storage MODULES core config nodes_interface executor_interface)
+peerex_add_module(storage MODULES core checkpoint config nodes_interface executor_interface)

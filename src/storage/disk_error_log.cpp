@@ -35,4 +35,9 @@ std::vector<Event> DiskErrorLog::take_events() {
   return events;
 }
 
+bool DiskErrorLog::has_events() {
+  const std::scoped_lock lock(mutex_);
+  return !events_.empty();
+}
+
 }  // namespace peerex

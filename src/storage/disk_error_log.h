@@ -24,6 +24,7 @@ class DiskErrorLog {
   void add_failure(NodeId node, FailedRequest request, StorageStatus status, std::string_view cause);
   /// Returns one event, without a start time, for each node and status of the failures since the last call.
   [[nodiscard]] std::vector<Event> take_events();
+  [[nodiscard]] bool has_events();
 
   /// Records that a request failed for lack of a file descriptor. Call it before add_failure().
   void mark_open_file_limit() { has_reached_open_file_limit_ = true; }

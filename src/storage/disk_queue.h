@@ -33,6 +33,8 @@ struct QueuedRequest {
   bool is_best_effort;
   /// A request that is submitted with a status other than kOk is not executed.
   StorageStatus status;
+  /// `status` before the disk has seen the request.
+  StorageStatus submitted_status;
   StatusOwner status_owner;
 
   /// Returns false if the other end has already claimed it.

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "core/diagnostic.h"
+#include "core/parallel_tasks.h"
 #include "storage/node_disk.h"
 
 namespace peerex {
@@ -42,6 +43,7 @@ void DiskService::populate_record_queues() const {
 DiskService::~DiskService() { shut_down(); }
 
 void DiskService::shut_down() {
+  saved_disks_.wait();
   for (std::size_t node = 0; node < disks_.size(); ++node) {
     DiskCounters& counters = *queues_.get_queue(node).counters;
     if (counters.synced_count == counters.submitted_count) continue;
@@ -62,6 +64,7 @@ void DiskService::cut_power(NodeId node, TimeNs time_ns, DiskState disk) {
   lock.unlock();
   node_disk.roll_back(time_ns);
   if (disk == DiskState::kKept) return;
+  node_disk.forget_saved_files();
   const bool is_old = disk == DiskState::kOld;
   const DataDirectory directory(environment_, node);
   try {
@@ -71,6 +74,27 @@ void DiskService::cut_power(NodeId node, TimeNs time_ns, DiskState disk) {
     print_diagnostic("cannot replace {}, so its node restarts with what is left there: {}\n",
                      directory.get_path().string(), error.what());
   }
+}
+
+bool DiskService::save_disks(Checkpoint& checkpoint) {
+  constexpr int kReaderCount = 4;
+  saved_disks_.wait();
+  if (environment_.disk_errors != nullptr && environment_.disk_errors->has_events()) return false;
+  std::vector<std::shared_future<SavedFiles>> snapshots;
+  const Lock lock(mutex_);
+  for (std::size_t node = 0; node < disks_.size(); ++node)
+    snapshots.push_back(get_disk(node).take_snapshot(checkpoint.contents));
+  checkpoint.disks = saved_disks_ = std::async(std::launch::async, [this, snapshots = std::move(snapshots)] {
+    set_allowed_cpus(cpus_);
+    // The archives are the last nodes, and have the most files.
+    run_parallel_tasks(snapshots.size(), kReaderCount,
+                       [&](std::size_t index) { snapshots.rbegin()[static_cast<std::ptrdiff_t>(index)].wait(); });
+    std::vector<SavedFiles> disks;
+    disks.reserve(snapshots.size());
+    for (const std::shared_future<SavedFiles>& snapshot : snapshots) disks.push_back(snapshot.get());
+    return disks;
+  });
+  return true;
 }
 
 void DiskService::run_thread() {

@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "checkpoint/checkpoint.h"
+#include "core/cpus.h"
 #include "executor/interface/node_executor.h"
 #include "storage/disk_queue.h"
 #include "storage/write_back_queue.h"
@@ -30,6 +32,9 @@ class DiskService {
   /// Leaves exactly the requests that complete by `time_ns`, applies `disk`, and resets the node's queue for the next
   /// boot. The node must no longer run.
   void cut_power(NodeId node, TimeNs time_ns, DiskState disk);
+
+  /// As NodeExecutor::save_disks(). A background thread reads the files while the nodes run on.
+  [[nodiscard]] bool save_disks(Checkpoint& checkpoint);
 
  private:
   /// One call of run_in_parallel().
@@ -64,6 +69,9 @@ class DiskService {
   std::vector<std::thread> threads_;
   int idle_thread_count_ = 0;
   bool is_stopping_ = false;
+  /// The caller of save_disks() may be pinned.
+  std::vector<int> cpus_ = get_allowed_cpus();
+  SavedDisks saved_disks_ = make_saved_disks({});
 };
 
 }  // namespace peerex

@@ -122,4 +122,15 @@ StorageStatus MemoryDisk::execute_request(QueuedRequest& request) {
 
 void MemoryDisk::restore_initial_files() { files_ = {initial_files_.begin(), initial_files_.end()}; }
 
+SavedFiles MemoryDisk::save_files(ContentStore& contents) const {
+  SavedFiles files;
+  for (const auto& [path, content] : files_) files.push_back(save_file(path, content, contents));
+  return files;
+}
+
+void MemoryDisk::load_files(const SavedFiles& files, const ContentStore& contents) {
+  files_.clear();
+  for (const SavedFile& file : files) files_[file.path] = read_saved_file(file, contents);
+}
+
 }  // namespace peerex

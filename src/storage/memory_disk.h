@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "checkpoint/checkpoint.h"
 #include "executor/interface/node_executor.h"
 #include "storage/disk_queue.h"
 
@@ -28,6 +29,10 @@ class MemoryDisk final : public BootDisk {
   void execute_until(std::uint32_t end_number);
   /// As DiskService::cut_power().
   void cut_power(TimeNs time_ns, DiskState disk);
+
+  [[nodiscard]] SavedFiles save_files(ContentStore& contents) const;
+  /// Replaces all files. Throws StateError.
+  void load_files(const SavedFiles& files, const ContentStore& contents);
 
  private:
   [[nodiscard]] StorageStatus execute_request(QueuedRequest& request);

@@ -90,7 +90,8 @@ NodeDisk::NodeDisk(const HostEnvironment& environment, NodeId node, const DiskQu
 void NodeDisk::execute_started_requests() {
   const std::lock_guard lock(mutex_);
   const std::uint32_t retired_count = queue_.counters->retired_count;
-  while (!undo_log_.empty() && is_request_before(undo_log_.front().request_number, retired_count)) {
+  while (!keeps_undo_records_ && !undo_log_.empty() &&
+         is_request_before(undo_log_.front().request_number, retired_count)) {
     undo_log_.pop_front();
   }
   populate_buffer_memory();
@@ -105,6 +106,7 @@ void NodeDisk::populate_buffer_memory() {
 }
 
 void NodeDisk::roll_back(TimeNs time_ns) {
+  if (snapshot_.valid()) snapshot_.wait();
   const std::lock_guard lock(mutex_);
   const std::uint32_t kept_count = queue_.count_completed_requests(time_ns);
   execute_until(kept_count);
@@ -139,6 +141,10 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
     if (request.status != StorageStatus::kOk) continue;
     const std::string_view path = queue_.get_path(request);
     if (unlinked_paths.contains(path)) break;
+    if (request.operation != StorageOperation::kRead && !unchanged_files_.empty()) {
+      unchanged_files_.erase(std::string(path));
+      unchanged_files_.erase(std::string(queue_.get_new_path(request)));
+    }
     if (request.operation == StorageOperation::kRename || request.operation == StorageOperation::kRemove) {
       unlinked_paths.insert({path, queue_.get_new_path(request)});
       unlink_job.request_numbers.push_back(next_number);

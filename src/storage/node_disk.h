@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "checkpoint/checkpoint.h"
 #include "core/file.h"
 #include "storage/data_directory.h"
 #include "storage/disk_error_log.h"
@@ -28,6 +29,13 @@ class NodeDisk {
   /// Leaves the effects of exactly the requests that complete by `time_ns`, and resets the queue.
   /// The node must no longer run. A request that a failing disk cannot undo keeps its effect.
   void roll_back(TimeNs time_ns);
+  /// Call it after roll_back() if the directory's content is then replaced.
+  void forget_saved_files();
+
+  /// Returns the files as they are before the first request that is not retired. It does no I/O: the first wait for the
+  /// result reads the files, while the node may run on, and the undo records are kept until then. Requires that the
+  /// previous result is ready, and that the node runs no step during the call.
+  [[nodiscard]] std::shared_future<SavedFiles> take_snapshot(std::shared_ptr<ContentStore> contents);
 
  private:
   /// The state of one file before a request.
@@ -50,6 +58,24 @@ class NodeDisk {
     std::vector<UndoRecord> undo_records;
     std::set<std::filesystem::path> changed_directories;
   };
+
+  /// Where the content is now that a file had before a request.
+  struct FileHistory {
+    std::filesystem::path path;
+    /// The later writes to the file, in order, and then the request that unlinked it, if any.
+    std::vector<const UndoRecord*> changes;
+  };
+
+  // node_disk_snapshot.cpp. Each function describes the files before request `number`.
+
+  [[nodiscard]] SavedFiles save_files(std::uint32_t number, ContentStore& contents);
+  [[nodiscard]] SavedFile save_earlier_file(const std::filesystem::path& path, std::uint32_t number,
+                                            ContentStore& contents);
+  /// These two require mutex_.
+  [[nodiscard]] std::set<std::filesystem::path> list_earlier_files(std::uint32_t number) const;
+  [[nodiscard]] FileHistory trace_file(const std::filesystem::path& path, std::uint32_t number) const;
+
+  // node_disk.cpp
 
   void populate_buffer_memory();
   void execute_until(std::uint32_t end_number);
@@ -83,6 +109,11 @@ class NodeDisk {
   std::set<std::filesystem::path> unsynced_directories_;
   /// In request order.
   std::deque<UndoRecord> undo_log_;
+  /// Only the thread that calls roll_back() and take_snapshot() uses it.
+  std::shared_future<SavedFiles> snapshot_;
+  std::atomic<bool> keeps_undo_records_ = false;
+  /// By relative path: the large files that no request has changed since a snapshot read them.
+  std::map<std::string, SavedFile, std::less<>> unchanged_files_;
 };
 
 }  // namespace peerex

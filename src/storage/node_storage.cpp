@@ -89,9 +89,11 @@ bool NodeStorage::submit(const StorageRequest& request) {
             .defers_sync = request.defers_sync,
             .is_best_effort = request.is_best_effort && !is_in_place,
             .status = get_injected_status(request.operation, step_->disk_condition),
+            .submitted_status = StorageStatus::kOk,
             .status_owner = StatusOwner::kNone};
   if (errors_ != nullptr && queued.status == StorageStatus::kOk)
     queued.status = errors_->find_replayed_status(node_, {queued.completion_ns, queued.sequence_number});
+  queued.submitted_status = queued.status;
   std::byte* destination = queue_.arena.data() + *arena_offset;
   for (const ByteView part : {std::as_bytes(std::span(request.path)), std::as_bytes(std::span(request.new_path)),
                               is_read || is_in_place ? ByteView() : request.data}) {
@@ -185,7 +187,7 @@ bool NodeStorage::merge_into_overdue_write() {
     return false;
   if (request.status == StorageStatus::kOk) {
     std::ranges::copy(queue_.get_data(request), queue_.get_data(overdue).begin());
-    overdue.status = StorageStatus::kOk;
+    overdue.status = overdue.submitted_status = StorageStatus::kOk;
   }
   arena_end_ = overdue.data_offset + overdue.data_size;
   queue_.counters->submitted_count.store(--submitted_count_, std::memory_order_release);

@@ -46,6 +46,12 @@ class NodeStorage final : public StorageQueue {
     return step_ != nullptr && step_->disk_condition.has_host_error;
   }
 
+  /// Between two steps. Retires the delivered requests, and saves the others with their data. So the disk's files
+  /// belong to the state as they were before request DiskCounters::retired_count.
+  void save_requests(StateWriter& archive);
+  /// Requires a new queue. The requests start in the next step.
+  void load_requests(StateReader& archive);
+
  private:
   [[nodiscard]] std::span<const StorageCompletion> collect_completions();
   /// Returns whether the request completes in this step. A best-effort write can do so unsynced, and is then overdue.

@@ -1,1 +1,1 @@
-peerex_add_module(executor_inprocess MODULES core config nodes_interface storage executor_interface)
+peerex_add_module(executor_inprocess MODULES core checkpoint config nodes_interface storage executor_interface)

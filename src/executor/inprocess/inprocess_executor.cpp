@@ -1,6 +1,8 @@
 #include "executor/inprocess/inprocess_executor.h"
 
+#include "checkpoint/checkpoint.h"
 #include "executor/inprocess/node_instance.h"
+#include "storage/directory_restoration.h"
 #include "storage/disk_service.h"
 #include "storage/memory_disk.h"
 
@@ -60,7 +62,38 @@ class InprocessExecutor final : public NodeExecutor {
     return true;
   }
 
-  ProcessChange poll_failed_node(NodeId /*node*/) override { return ProcessChange::kContinued; }
+  /// Only a checkpoint of another runtime has failed nodes.
+  ProcessChange poll_failed_node(NodeId node) override {
+    return slots_[node].host ? ProcessChange::kContinued : ProcessChange::kKilled;
+  }
+
+  std::optional<StateBytes> save_node(NodeId node) override {
+    return slots_[node].host ? slots_[node].host->save_state() : StateBytes();
+  }
+
+  bool save_disks(Checkpoint& checkpoint) override {
+    if (disks_) return disks_->save_disks(checkpoint);
+    std::vector<SavedFiles> disks;
+    disks.reserve(slots_.size());
+    for (const MemoryDisk* disk : environment_.memory_disks) disks.push_back(disk->save_files(*checkpoint.contents));
+    checkpoint.disks = make_saved_disks(std::move(disks));
+    return true;
+  }
+
+  void load_disks(const Checkpoint& checkpoint) override {
+    if (disks_) return restore_node_directories(environment_, checkpoint);
+    for (std::size_t node = 0; const SavedFiles& files : get_valid_disks(checkpoint, environment_.plant.layout))
+      environment_.memory_disks[node++]->load_files(files, *checkpoint.contents);
+  }
+
+  void load_node(NodeId node, ByteView state) override {
+    if (state.empty()) return;
+    if (disks_) {
+      slots_[node].host.emplace(environment_, *queues_, node, state);
+    } else {
+      slots_[node].host.emplace(environment_, node, state);
+    }
+  }
 
  private:
   /// Aligned so that nodes of different workers share no cache line.

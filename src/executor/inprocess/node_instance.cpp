@@ -1,6 +1,7 @@
 #include "executor/inprocess/node_instance.h"
 
 #include "config/schedule.h"
+#include "core/state_archive.h"
 #include "storage/data_directory.h"
 #include "storage/memory_disk.h"
 
@@ -16,21 +17,52 @@ TimeNs get_sync_time_ns(const PlantConfig& plant, NodeId node) {
 
 NodeInstance::NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node,
                            std::uint64_t incarnation, CompletionMode mode)
-    : steps_until_timed_(1 + node % kTimedStepInterval),
-      storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode,
+    : storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node), mode,
                environment.disk_errors) {
   boot_node(environment, node, incarnation, DataDirectory(environment, node));
 }
 
 NodeInstance::NodeInstance(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation)
-    : steps_until_timed_(1 + node % kTimedStepInterval),
-      storage_(*environment.memory_disks[node], get_sync_time_ns(environment.plant, node)) {
+    : storage_(*environment.memory_disks[node], get_sync_time_ns(environment.plant, node)) {
   boot_node(environment, node, incarnation, *environment.memory_disks[node]);
+}
+
+NodeInstance::NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, ByteView state)
+    : storage_(queues, node, environment.plant.layout.get_unit(node), get_sync_time_ns(environment.plant, node),
+               CompletionMode::kBlocking, environment.disk_errors) {
+  load_node(environment, node, state);
+}
+
+NodeInstance::NodeInstance(const HostEnvironment& environment, NodeId node, ByteView state)
+    : storage_(*environment.memory_disks[node], get_sync_time_ns(environment.plant, node)) {
+  load_node(environment, node, state);
+}
+
+StateBytes NodeInstance::save_state() {
+  StateBytes state;
+  state.reserve(state_size_);
+  StateWriter archive(state);
+  archive(incarnation_);
+  storage_.save_requests(archive);
+  node_->save_state(archive);
+  state_size_ = state.size();
+  return state;
+}
+
+void NodeInstance::load_node(const HostEnvironment& environment, NodeId node, ByteView state) {
+  read_state_bytes(state, [&](StateReader& archive) {
+    archive(incarnation_);
+    storage_.load_requests(archive);
+    boot_node(environment, node, incarnation_, EmptyDisk());
+    node_->load_state(archive);
+  });
 }
 
 void NodeInstance::boot_node(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation,
                              const BootDisk& disk) {
   node_ = environment.create_node({environment.plant, environment.flows, node, incarnation, disk, storage_});
+  incarnation_ = incarnation;
+  steps_until_timed_ = 1 + node % kTimedStepInterval;
   hot_size_ = node_->get_hot_size();
 }
 

@@ -19,7 +19,13 @@ class NodeInstance {
                CompletionMode mode = CompletionMode::kBlocking);
   /// Boots the node from its element of environment.memory_disks.
   NodeInstance(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation);
+  /// These two continue from a result of save_state(), on a disk that has been restored. They throw StateError.
+  NodeInstance(const HostEnvironment& environment, const DiskQueues& queues, NodeId node, ByteView state);
+  NodeInstance(const HostEnvironment& environment, NodeId node, ByteView state);
   NodeInstance(NodeInstance&&) = delete;
+
+  /// Between two steps; see NodeStorage::save_requests().
+  [[nodiscard]] StateBytes save_state();
 
   void prefetch_node_start() const {
     prefetch_bytes({reinterpret_cast<const std::byte*>(node_.get()), 2 * kCacheLineBytes});
@@ -43,13 +49,17 @@ class NodeInstance {
 
  private:
   void boot_node(const HostEnvironment& environment, NodeId node, std::uint64_t incarnation, const BootDisk& disk);
+  void load_node(const HostEnvironment& environment, NodeId node, ByteView state);
   TimeNs run_timed_step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output);
 
   // What an ordinary step touches comes first.
   std::unique_ptr<Node> node_;
-  int steps_until_timed_;
+  int steps_until_timed_ = 0;
   std::uint32_t hot_size_ = 0;
   NodeStorage storage_;
+  std::uint64_t incarnation_ = 0;
+  /// Of the last saved state.
+  std::size_t state_size_ = 0;
 };
 
 }  // namespace peerex

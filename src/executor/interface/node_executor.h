@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/event.h"
+#include "core/state_archive_fwd.h"
 #include "nodes/interface/node.h"
 
 namespace peerex {
@@ -13,6 +14,7 @@ namespace peerex {
 /// Maps paths, relative to a node's data directory, to file contents.
 using InitialFiles = std::map<std::string, std::vector<std::byte>>;
 
+struct Checkpoint;
 class DiskErrorLog;
 class MemoryDisk;
 class RemoteSteps;
@@ -102,6 +104,18 @@ class NodeExecutor {
   /// Runs the requested steps. A node has one request, or two adjacent ones that together have no more frames than one
   /// step can; `sink` gets those in order, and the second fails if the first does.
   virtual void run_steps(int worker_index, std::span<const StepRequest> requests, StepSink& sink) = 0;
+
+  // Checkpoints. Several threads may save or load nodes, if one thread has all nodes of a unit's role.
+
+  /// Returns the node's memory and pending storage requests, which are empty after crash_node(). Returns nullopt if the
+  /// node's process has died otherwise, or if this executor cannot save it.
+  [[nodiscard]] virtual std::optional<StateBytes> save_node(NodeId /*node*/) { return std::nullopt; }
+  /// Follows save_node() for every node, and sets checkpoint.disks. Returns false if a failure of the host's disk is
+  /// not yet an event.
+  [[nodiscard]] virtual bool save_disks(Checkpoint& /*checkpoint*/) { return false; }
+  /// These two, in this order, take the place of each node's first start_node(). They throw StateError.
+  virtual void load_disks(const Checkpoint& /*checkpoint*/) { throw StateError("these nodes cannot be restored"); }
+  virtual void load_node(NodeId /*node*/, ByteView /*state*/) { throw StateError("these nodes cannot be restored"); }
 
   /// Returns null unless some nodes are on other hosts. run_steps() does not take their steps.
   [[nodiscard]] virtual RemoteSteps* get_remote_steps() { return nullptr; }

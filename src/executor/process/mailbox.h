@@ -6,6 +6,7 @@
 
 #include "core/cpus.h"
 #include "core/shared_memory.h"
+#include "executor/process/state_transfer.h"
 #include "executor/process/step_transport.h"
 #include "executor/process/system_call.h"
 
@@ -21,6 +22,8 @@ struct alignas(kCacheLineBytes) WakeGroup {
   FutexWord due_mask;
   /// The CPU of the nodes' worker, or -1.
   int cpu;
+  /// The due nodes whose mailboxes hold a part of their state, and no step; see state_transfer.h.
+  std::uint32_t transfer_mask;
 
   void wake_waiters(std::uint32_t mask) const {
     invoke_system_call(SYS_futex, &due_mask, FUTEX_WAKE_BITSET, std::popcount(mask), 0, 0, mask);
@@ -40,6 +43,15 @@ struct Mailbox {
   template <typename Header>
   [[nodiscard]] std::pair<Header&, std::span<std::byte>> split_memory() const {
     return {*reinterpret_cast<Header*>(memory.data()), memory.subspan(sizeof(Header))};
+  }
+
+  /// Returns when a step is due, and meanwhile serves the transfers of the node's state.
+  void wait_for_step(StepServer& server) {
+    wait_until_due();
+    while ((group->transfer_mask & bit) != 0) [[unlikely]] {
+      serve_state_transfer(*this, server);
+      wait_until_due();
+    }
   }
 
   /// The node follows its worker, because a hand-over to another core costs an interrupt.

@@ -7,7 +7,9 @@
 #include "core/error.h"
 #include "executor/interface/step_codec.h"
 #include "executor/process/process_supervisor.h"
+#include "executor/process/state_transfer.h"
 #include "executor/process/step_transport.h"
+#include "storage/directory_restoration.h"
 #include "storage/disk_service.h"
 
 namespace peerex {
@@ -101,6 +103,37 @@ class WorkerDriver final : public ReplyHandler {
   StepOutput output_;
 };
 
+/// Lets a stopped process run for one transfer of its state, and ends the transfer of a dead one.
+class TransferWatch final : public ReplyHandler {
+ public:
+  TransferWatch(ProcessSupervisor& supervisor, NodeId node) : supervisor_(supervisor), request_{.node = node} {}
+
+  [[nodiscard]] Activation get_activation() const { return {&request_, 1}; }
+  void handle_reply(Activation /*activation*/, ByteView /*encoded_outputs*/) override {}
+
+  bool handle_delay(Activation /*activation*/) override {
+    supervisor_.check_server(request_.node);
+    return continue_process();
+  }
+
+  /// Returns false if the process is dead.
+  bool continue_process() {
+    const ChildState state = supervisor_.get_state(request_.node);
+    if (state != ChildState::kStopped) return state == ChildState::kRunning;
+    supervisor_.suspend_stop(request_.node);
+    return is_stop_suspended_ = true;
+  }
+
+  void restore_stop() {
+    if (is_stop_suspended_) supervisor_.restore_stop(request_.node);
+  }
+
+ private:
+  ProcessSupervisor& supervisor_;
+  StepRequest request_;
+  bool is_stop_suspended_ = false;
+};
+
 class ProcessExecutor final : public NodeExecutor {
  public:
   ProcessExecutor(const HostEnvironment& environment, const WorkerAssignment& assignment, Transport transport,
@@ -111,9 +144,10 @@ class ProcessExecutor final : public NodeExecutor {
                        ? make_shared_memory_transport(environment.plant)
                        : make_socket_transport(environment.plant, assignment.worker_cpus.size(), transport)),
         queues_(environment.plant.layout),
+        loads_state_(assignment.node_workers.size() * sizeof(bool)),
         supervisor_(get_supervisor_options(assignment)),
         drivers_(assignment.worker_cpus.size()),
-        has_started_(assignment.node_workers.size()) {
+        nodes_(assignment.node_workers.size()) {
     disks_.emplace(environment_, queues_);
   }
 
@@ -125,14 +159,34 @@ class ProcessExecutor final : public NodeExecutor {
     return true;
   }
 
-  void start_node(NodeId node, std::uint64_t incarnation) override {
-    has_started_[node] = true;
-    transport_->reset_node(node);
-    supervisor_.start_child(node, incarnation);
+  void start_node(NodeId node, std::uint64_t incarnation) override { start_process(node, incarnation, false); }
+
+  std::optional<StateBytes> save_node(NodeId node) override {
+    if (!nodes_[node].has_power) return StateBytes();
+    TransferWatch watch(supervisor_, node);
+    if (!watch.continue_process()) return std::nullopt;
+    std::optional<StateBytes> state = receive_node_state(*transport_, watch.get_activation(), watch);
+    watch.restore_stop();
+    return state;
+  }
+
+  bool save_disks(Checkpoint& checkpoint) override { return disks_->save_disks(checkpoint); }
+  void load_disks(const Checkpoint& checkpoint) override { restore_node_directories(environment_, checkpoint); }
+
+  void load_node(NodeId node, ByteView state) override {
+    nodes_[node].has_started = true;
+    if (state.empty()) return;
+    start_process(node, 0, true);
+    TransferWatch watch(supervisor_, node);
+    if (!send_node_state(*transport_, watch.get_activation(), watch, state))
+      throw NodeProcessError(fmt::format("the process of node {} ended while it loaded its state",
+                                         environment_.plant.layout.get_node_name(node)));
+    watch.restore_stop();
   }
 
   void crash_node(NodeId node, TimeNs time_ns, DiskState disk) override {
     supervisor_.kill_child(node);
+    nodes_[node].has_power = false;
     disks_->cut_power(node, time_ns, disk);
   }
 
@@ -155,11 +209,23 @@ class ProcessExecutor final : public NodeExecutor {
   }
 
  private:
+  struct NodeStatus {
+    bool has_started = false;
+    bool has_power = false;
+  };
+
+  void start_process(NodeId node, std::uint64_t incarnation, bool loads_state) {
+    nodes_[node] = {.has_started = true, .has_power = true};
+    loads_state_.get_pointer<bool>()[node] = loads_state;
+    transport_->reset_node(node);
+    supervisor_.start_child(node, incarnation);
+  }
+
   /// Only the first call has an effect.
   void add_statistics() {
     ProcessStatistics* const statistics = std::exchange(statistics_, nullptr);
     if (statistics == nullptr) return;
-    statistics->process_count += static_cast<int>(std::count(has_started_.begin(), has_started_.end(), true));
+    statistics->process_count += static_cast<int>(std::ranges::count(nodes_, true, &NodeStatus::has_started));
     transport_->add_statistics(*statistics);
   }
 
@@ -177,7 +243,8 @@ class ProcessExecutor final : public NodeExecutor {
   void run_node(NodeId node, std::uint64_t incarnation) {
     request_time_slice(kShortTimeSliceNs);
     queues_.unmap_other_queues(node);
-    StepServer server(environment_, queues_, node, incarnation);
+    StepServer server(environment_, queues_, node,
+                      loads_state_.get_pointer<bool>()[node] ? std::nullopt : std::optional(incarnation));
     transport_->serve_steps(node, server);
   }
 
@@ -185,11 +252,13 @@ class ProcessExecutor final : public NodeExecutor {
   ProcessStatistics* statistics_;
   std::unique_ptr<StepTransport> transport_;
   DiskQueues queues_;
+  /// For each node, whether its newest process gets a saved state instead of booting.
+  SharedMemory loads_state_;
   /// Its threads start after the supervisor has forked, and end after the nodes have.
   std::optional<DiskService> disks_;
   ProcessSupervisor supervisor_;
   std::vector<std::unique_ptr<WorkerDriver>> drivers_;
-  std::vector<bool> has_started_;
+  std::vector<NodeStatus> nodes_;
 };
 
 }  // namespace

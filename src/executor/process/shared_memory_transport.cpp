@@ -13,7 +13,7 @@ class SharedMemoryTransport final : public StepTransport {
     Mailbox mailbox = mailboxes_.isolate_mailbox(node);
     const auto [message_size, buffer] = mailbox.split_memory<std::size_t>();
     while (true) {
-      mailbox.wait_until_due();
+      mailbox.wait_for_step(server);
       message_size = server.run_steps(buffer, message_size).bytes.size();
       mailbox.finish_activation();
     }
@@ -30,6 +30,10 @@ class SharedMemoryTransport final : public StepTransport {
       const auto [message_size, buffer] = mailboxes_.get_mailbox(activation.front().node).split_memory<std::size_t>();
       handler.handle_reply(activation, buffer.first(message_size));
     }
+  }
+
+  const Mailboxes* wait_for_mailbox(Activation /*activation*/, ReplyHandler& /*handler*/) override {
+    return &mailboxes_;
   }
 
  private:

@@ -39,6 +39,8 @@ struct TransferState {
   }
 };
 
+static_assert(sizeof(TransferState) <= kCacheLineBytes, "a transfer of the node's state keeps only this much");
+
 /// A worker's end of the transport.
 class SocketWorker {
  public:
@@ -222,7 +224,7 @@ class SocketTransport final : public StepTransport {
     state.is_open = 1;
     wake_futex(state.is_open);
     while (true) {
-      mailbox.wait_until_due();
+      mailbox.wait_for_step(server);
       if (!state.is_reply) {
         if (!state.is_complete()) receive_request_fragment(socket, state, buffer);
         if (state.is_complete()) state.begin_message(server.run_steps(buffer, state.message_size), true);
@@ -243,6 +245,14 @@ class SocketTransport final : public StepTransport {
       worker->exchange_batch(activations.subspan(index, std::min(kMaxRequestsInFlight, activations.size() - index)),
                              handler);
     }
+  }
+
+  const Mailboxes* wait_for_mailbox(Activation activation, ReplyHandler& handler) override {
+    // A new process can be blocked until the launcher has received its socket.
+    while (pairs_ && pairs_->wait_for_worker_end(activation.front().node) == nullptr) {
+      if (!handler.handle_delay(activation)) return nullptr;
+    }
+    return &mailboxes_;
   }
 
   void add_statistics(ProcessStatistics& statistics) const override {

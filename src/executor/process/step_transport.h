@@ -13,6 +13,8 @@ inline constexpr std::chrono::milliseconds kReplyPollInterval{5};
 /// The steps that one node runs when it wakes.
 using Activation = std::span<const StepRequest>;
 
+class Mailboxes;
+
 class ReplyHandler {
  public:
   virtual ~ReplyHandler() = default;
@@ -32,6 +34,8 @@ class StepTransport {
   virtual void serve_steps(NodeId node, StepServer& server) = 0;
   /// Returns when each activation has had its reply or has been ended by ReplyHandler::handle_delay().
   virtual void exchange_steps(int worker_index, std::span<const Activation> activations, ReplyHandler& handler) = 0;
+  /// Returns the mailboxes once the node of `activation` can serve its own, or null if it has died.
+  [[nodiscard]] virtual const Mailboxes* wait_for_mailbox(Activation activation, ReplyHandler& handler) = 0;
   virtual void add_statistics(ProcessStatistics& /*statistics*/) const {}
 };
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/state_archive.h"
 #include "network/counters.h"
 #include "network/trace/frame_path.h"
 
@@ -122,5 +123,27 @@ nlohmann::json ControlTracer::make_traces() const {
   for (const Failure* const failure : kept_failures) traces.push_back(describe_failure(*failure));
   return traces;
 }
+
+template <typename Archive>
+void ControlTracer::serialize(Archive& archive) {
+  archive(pending_events_, failures_);
+  const auto require_events = [&](const std::array<std::vector<HopEvent>, kLanCount>& events) {
+    for (std::size_t lan = 0; lan < kLanCount; ++lan) {
+      for (const HopEvent& event : events[lan]) {
+        archive.require(event.stream < flows_.size() && event.port < get_port_count(plant_.topology[lan]),
+                        "a hop event is out of range");
+      }
+    }
+  };
+  require_events(pending_events_);
+  for (const auto& [group, flow_failures] : failures_) {
+    for (const auto& [flow, failure] : flow_failures) {
+      archive.require(failure.flow < flows_.size() && failure.receiver < plant_.layout.get_node_count(),
+                      "a trace's flow or receiver is out of range");
+      require_events(failure.events);
+    }
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(ControlTracer);
 
 }  // namespace peerex

@@ -23,6 +23,9 @@ class ControlTracer {
   /// descending latency, and then lost ones in time order.
   [[nodiscard]] nlohmann::json make_traces() const;
 
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   using LanEvents = std::array<std::span<const HopEvent>, kLanCount>;
 

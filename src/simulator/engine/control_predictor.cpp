@@ -6,6 +6,7 @@
 
 #include "config/schedule.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 #include "network/schedule_monitor.h"
 
 namespace peerex {
@@ -77,13 +78,23 @@ ControlPredictor::LatencyRecords ControlPredictor::add_packet(Packet& packet, bo
   return {};
 }
 
-ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) {
-  if (end_index_ == Block::kCapacity) append_block();
+inline std::size_t ControlPredictor::add_prediction(const Packet& packet) {
+  if (end_index_ == Block::kCapacity) {
+    if (free_blocks_.empty()) free_blocks_.emplace_front();
+    blocks_.splice(blocks_.end(), free_blocks_, free_blocks_.begin());
+    end_index_ = 0;
+  }
   Block& block = blocks_.back();
-  const std::size_t index = end_index_++;
-  block.unchecked_mask |= 1U << index;
+  block.unchecked_mask |= 1U << end_index_;
   block.earliest_publish_ns = std::min(block.earliest_publish_ns, packet.publish_time_ns);
-  Prediction& prediction = block.predictions[index] = {&packet, packet.publish_time_ns, packet.envelope.flow};
+  block.predictions[end_index_] = {&packet, packet.publish_time_ns, packet.envelope.flow};
+  return end_index_++;
+}
+
+ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet, Subscribers& subscribers) {
+  const std::size_t index = add_prediction(packet);
+  Block& block = blocks_.back();
+  Prediction& prediction = block.predictions[index];
   PredictedFrames::Entry& entry =
       subscribers.frames.add_entry(packet, packet.publish_time_ns + plant_.control_window_ns);
   unsigned stopped_mask = 0;
@@ -109,12 +120,6 @@ ControlPredictor::LatencyRecords ControlPredictor::predict_packet(Packet& packet
   packet.is_predicted = true;
   ++predicted_count_;
   return {&block.records[0][index], &block.records[1][index]};
-}
-
-void ControlPredictor::append_block() {
-  if (free_blocks_.empty()) free_blocks_.emplace_front();
-  blocks_.splice(blocks_.end(), free_blocks_, free_blocks_.begin());
-  end_index_ = 0;
 }
 
 void ControlPredictor::discard_consumed_frames(NodeRole role) {
@@ -175,5 +180,41 @@ void ControlPredictor::report_mismatch(const Packet& packet) const {
                                      get_name(flow.topic), plant_.scenario.plant.layout.get_node_name(flow.source),
                                      to_ms(packet.publish_time_ns)));
 }
+
+template <typename Archive>
+void ControlPredictor::transfer_state(Archive& archive, PacketReferences& packets) {
+  archive(irregular_until_ns_, predicted_count_, emulated_count_);
+  for (Subscribers* subscribers : {&controllers_, &bridges_}) {
+    archive(subscribers->last_emulated_ns);
+    subscribers->frames.transfer_state(archive, packets);
+  }
+  std::vector<std::pair<Block*, std::size_t>> slots;
+  for (Block& block : blocks_) {
+    for (unsigned mask = block.unchecked_mask; mask != 0; mask &= mask - 1)
+      slots.emplace_back(&block, std::countr_zero(mask));
+  }
+  const std::size_t count = archive.transfer_count(slots.size());
+  for (std::size_t position = 0; position < count; ++position) {
+    if constexpr (Archive::kIsLoading) {
+      const Packet* packet = nullptr;
+      packets.transfer_packet(archive, packet);
+      const Flow& flow = plant_.flows[packet->envelope.flow];
+      archive.require(plant_.nodes[flow.source].unit == unit_ && packet->publish_time_ns <= plant_.segment_end_ns,
+                      "a predicted packet is not one that the unit has published");
+      const std::size_t index = add_prediction(*packet);
+      slots.emplace_back(&blocks_.back(), index);
+    }
+    const auto [block, index] = slots[position];
+    Prediction& prediction = block->predictions[index];
+    if constexpr (!Archive::kIsLoading) packets.transfer_packet(archive, prediction.packet);
+    archive(prediction.intact_masks, prediction.has_corrupt_copy);
+    for (auto& records : block->records) {
+      archive(records[index]);
+      packets.add_record(records[index]);
+    }
+  }
+}
+template void ControlPredictor::transfer_state(StateWriter&, PacketReferences&);
+template void ControlPredictor::transfer_state(StateReader&, PacketReferences&);
 
 }  // namespace peerex

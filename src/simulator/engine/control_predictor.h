@@ -39,6 +39,10 @@ class ControlPredictor {
   /// the unit's tracker. Requires that the LANs hold none of them, and that their deliveries are confirmed.
   void check_predictions(TimeNs resolved_ns);
 
+  /// Must precede the LANs, whose frames refer to its latency records. Loading requires a new predictor.
+  template <typename Archive>
+  void transfer_state(Archive& archive, PacketReferences& packets);
+
  private:
   struct Subscribers {
     std::span<SimulatedNode> nodes;
@@ -71,7 +75,8 @@ class ControlPredictor {
     return role == NodeRole::kBridge ? bridges_ : controllers_;
   }
   LatencyRecords predict_packet(Packet& packet, Subscribers& subscribers);
-  void append_block();
+  /// Returns the index of a new unchecked prediction in the last block.
+  std::size_t add_prediction(const Packet& packet);
   void check_block(Block& block, TimeNs resolved_ns);
   [[noreturn]] void report_mismatch(const Packet& packet) const;
 

@@ -33,11 +33,20 @@ EventInjector::EventInjector(SimulatedPlant& plant, NodeExecutor& executor, Defe
       operators_(plant.scenario),
       clients_(plant.scenario, plant.history),
       boot_counts_(plant.nodes.size(), 1) {
-  for (std::size_t index = 0; index < std::max(plant.scenario.events.size(), is_event_postponed.size()); ++index) {
-    timeline_.reserve_index();
+  add_scenario_events(is_event_postponed);
+  for (SimulatedNode& node : plant.nodes) node.timer.start(plant.start_ns);
+}
+
+void EventInjector::add_scenario_events(const std::vector<bool>& is_event_postponed) {
+  while (timeline_.get_event_count() < std::max(plant_.scenario.events.size(), is_event_postponed.size())) {
+    const std::uint32_t index = timeline_.reserve_index();
     if (index >= is_event_postponed.size() || !is_event_postponed[index]) schedule_event(index);
   }
-  for (SimulatedNode& node : plant.nodes) node.timer.start(plant.start_ns);
+}
+
+bool EventInjector::has_observed_pause(NodeId node) const {
+  return std::ranges::any_of(observed_pauses_,
+                             [&](std::uint32_t index) { return timeline_.get_events().at(index).target == node; });
 }
 
 void EventInjector::schedule_event(std::uint32_t event_index) {
@@ -142,9 +151,7 @@ void EventInjector::update_node(const EventTimeline::Transition& transition, con
   } else if (previous.is_crashed && !condition.is_crashed) {
     node.inbox.discard_before(now_ns);
     boot_node(id);
-    const bool has_observed_pause = std::ranges::any_of(
-        observed_pauses_, [&](std::uint32_t index) { return timeline_.get_events().at(index).target == id; });
-    if (condition.is_paused && !process_faults_.contains(id) && !has_observed_pause) executor_.set_paused(id, true);
+    if (condition.is_paused && !process_faults_.contains(id) && !has_observed_pause(id)) executor_.set_paused(id, true);
   } else if (previous.is_paused != condition.is_paused && !condition.is_crashed && !is_observed_pause) {
     executor_.set_paused(id, condition.is_paused);
   }

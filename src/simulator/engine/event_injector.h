@@ -59,12 +59,25 @@ class EventInjector {
   /// Ends the events of processes that have been continued or may be restarted.
   void poll_process_faults();
 
+  [[nodiscard]] std::span<const Event* const> get_active_events() const { return timeline_.get_active_events(); }
+
+  /// Loading also sets the conditions of the nodes and the forecasts.
+  template <typename Archive>
+  void serialize(Archive& archive);
+  /// Follows the loading of the injector, the physics and the nodes. Pauses the nodes that were paused. Adopts the
+  /// scenario's events beyond the saved ones, and its earlier ends; throws StateError if one lies in the past.
+  void resume_events(const std::vector<bool>& is_event_postponed);
+
  private:
   struct ProcessFault {
     ProcessChange change;
     std::uint32_t event_index;
   };
 
+  /// Reserves the indices that the scenario and `is_event_postponed` have beyond the timeline's, and schedules them.
+  void add_scenario_events(const std::vector<bool>& is_event_postponed);
+  /// Returns whether a stop from outside accounts for the node's pause.
+  [[nodiscard]] bool has_observed_pause(NodeId node) const;
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
   void update_node(const EventTimeline::Transition& transition, const Event& event);
   void resume_node(NodeId node, TimeNs now_ns);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/state_archive.h"
 #include "pubsub/wire.h"
 
 namespace peerex {
@@ -44,6 +45,17 @@ Inbox::Entry::Entry(const Packet& packet, TimeNs arrival_ns, TrafficClass frame_
       size(packet.envelope.size),
       flow(packet.envelope.flow),
       traffic_class(frame_class) {}
+
+Inbox::Entry::Entry(StateReader& archive) {
+  archive(arrival_time_ns, publish_time_ns, size, flow, traffic_class);
+  data = archive.read_bytes(size).data();
+  copy_payload();
+}
+
+void Inbox::Entry::save(StateWriter& archive) const {
+  archive(arrival_time_ns, publish_time_ns, size, flow, traffic_class);
+  archive.transfer_bytes(data, size);
+}
 
 void Inbox::Entry::copy_payload() {
   if (copy) return;
@@ -178,5 +190,23 @@ void Inbox::discard_arrived(TimeNs control_time_ns, TimeNs background_time_ns) {
     if (!queue.empty()) due_time_ns_ = std::min(due_time_ns_, queue.front().arrival_time_ns + background_poll_ns_);
   }
 }
+
+template <typename Archive>
+void Inbox::serialize(Archive& archive) {
+  archive(consumed_ns_, due_time_ns_, last_background_arrivals_ns_);
+  for (auto* const queues : {&control_queues_, &background_queues_}) {
+    for (Queue& queue : *queues) {
+      const std::size_t count = archive.transfer_count(queue.size());
+      if constexpr (Archive::kIsLoading) {
+        while (queue.size() < count) queue.emplace_back(archive);
+      } else {
+        for (const Entry& entry : queue) entry.save(archive);
+      }
+    }
+  }
+  for (const Queue& queue : background_queues_)
+    archive.require(std::ranges::is_sorted(queue, {}, &Entry::arrival_time_ns), "an inbox is not in arrival order");
+}
+PEEREX_INSTANTIATE_SERIALIZE(Inbox);
 
 }  // namespace peerex

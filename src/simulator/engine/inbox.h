@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/prefetch.h"
+#include "core/state_archive_fwd.h"
 #include "nodes/interface/node.h"
 #include "simulator/engine/predicted_frames.h"
 
@@ -59,6 +60,10 @@ class Inbox {
   void discard_overflow(TimeNs now_ns);
   void discard_before(TimeNs time_ns) { discard_arrived(time_ns - 1, time_ns - 1); }
 
+  /// A loaded inbox has its own copy of each queued payload.
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   struct Entry {
     TimeNs arrival_time_ns;
@@ -69,8 +74,10 @@ class Inbox {
     TrafficClass traffic_class;
     std::unique_ptr<std::byte[]> copy;
 
+    explicit Entry(StateReader& archive);
     Entry(const Packet& packet, TimeNs arrival_ns, TrafficClass frame_class);
     void copy_payload();
+    void save(StateWriter& archive) const;
     /// The order of a control queue. It depends only on the content of the frames.
     [[nodiscard]] bool is_published_before(const Entry& other) const;
   };

@@ -24,6 +24,17 @@ class alignas(2 * kCacheLineBytes) LanTask : public Task {
   [[nodiscard]] bool is_undisturbed() const { return copies_resolved_ns_ > lan_.get_disturbance_end(); }
   [[nodiscard]] std::int64_t get_window_count() const { return window_count_; }
 
+  /// Only at the end of a segment, when the channels are empty. The LAN itself is not included.
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(control_resolved_ns_, background_resolved_ns_, copies_resolved_ns_, next_background_search_ns_,
+            control_search_ns_, window_count_);
+    if constexpr (Archive::kIsLoading) {
+      now_ns_ = plant_.segment_end_ns;
+      publish_outputs();
+    }
+  }
+
  private:
   /// Returns how far the LAN can advance once it has taken its inputs.
   [[nodiscard]] TimeNs read_watermarks() const;

@@ -38,7 +38,7 @@ LoadBalancer::LoadBalancer(const SimulatedPlant& plant, GroupPlacement& placemen
       worker_cpus_(std::move(worker_cpus)),
       worker_cpu_times_ns_(worker_cpus_.size()),
       node_cpu_times_ns_(plant.nodes.size()),
-      update_plant_time_ns_(plant.start_ns),
+      update_plant_time_ns_(plant.segment_end_ns),
       speeds_(worker_cpus_.size(), 1) {}
 
 void LoadBalancer::update_placement() {

@@ -43,6 +43,12 @@ class NodeTimer {
     local_latch_ns_ += cycle_ns_;
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(latch_ns_, local_latch_ns_, cycle_, last_latch_ns_, last_release_ns_, is_periodic_, has_clock_fault_,
+            clock_);
+  }
+
  private:
   void schedule_cycle(Cycle cycle, TimeNs now_ns);
   [[nodiscard]] Cycle find_first_cycle(TimeNs time_ns) const;

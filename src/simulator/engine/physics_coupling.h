@@ -67,6 +67,14 @@ class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it
   /// Computes the next step and records its rows that lie before end_ns.
   void step(TimeNs end_ns);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    std::int64_t next_step = next_step_;
+    archive(next_step, physics_);
+    next_step_ = next_step;
+    archive.transfer_fixed(snapshots_, firings_);
+  }
+
  private:
   /// The rings hold the steps from the oldest one that a node can still read to the newest one of a firing.
   static constexpr std::size_t kRingSize = 8;

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <vector>
 
-#include "network/lan.h"
+#include "network/packet_references.h"
 
 namespace peerex {
 
@@ -45,7 +45,22 @@ class PredictedFrames {
     entries_.erase(entries_.begin(), find_first_after(entries_.begin(), time_ns));
   }
 
+  /// Loading requires an empty list.
+  template <typename Archive>
+  void transfer_state(Archive& archive, PacketReferences& packets) {
+    entries_.resize(archive.transfer_count(entries_.size(), kMaxSavedCount));
+    for (Entry& entry : entries_) {
+      packets.transfer_packet(archive, entry.packet);
+      archive(entry.arrival_time_ns, entry.receiver_masks);
+      entry.flow = entry.packet->envelope.flow;
+      entry.size = entry.packet->envelope.size;
+    }
+  }
+
  private:
+  /// A step's buffer holds this many on each LAN. A unit publishes about ten in a cycle, and they live for two.
+  static constexpr std::size_t kMaxSavedCount = 128;
+
   using Iterator = std::vector<Entry>::iterator;
 
   [[nodiscard]] Iterator find_first_after(Iterator entry, TimeNs time_ns) {

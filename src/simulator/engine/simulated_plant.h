@@ -45,6 +45,12 @@ struct alignas(64) SimulatedNode {
   [[nodiscard]] bool is_control_slot() const {
     return control_period_cycles == 1 || floor_mod(timer.get_cycle(), control_period_cycles) == control_phase_cycles;
   }
+
+  /// The EventInjector sets `condition` and has_fault again.
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(manual_trigger, is_firing_cancelled, timer, inbox, transducer, client_requests, first_request_ns);
+  }
 };
 
 /// The state that the simulator's threads share. Time advances in segments, between which events are applied. During a
@@ -72,6 +78,15 @@ struct SimulatedPlant {
   }
   /// Writes the rows of a step and passes its firing to the physics.
   void apply_evidence(const StepEvidence& evidence);
+
+  /// Omits the LANs and the physics. The end of the run is that of the scenario.
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    TimeNs first_paired_ns = pairing_start_ns;
+    archive(prediction_end_ns, first_paired_ns, pairing_end_ns, last_babble_ns);
+    pairing_start_ns = first_paired_ns;
+    archive.transfer_fixed(nodes, trackers);
+  }
 
   const Scenario& scenario;
   const FlowTable& flows;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <future>
+#include <set>
 
 #include "config/schedule.h"
 #include "core/parallel_tasks.h"
@@ -10,6 +11,7 @@
 #include "simulator/engine/load_balancer.h"
 #include "simulator/engine/pacer.h"
 #include "simulator/engine/physics_task.h"
+#include "simulator/engine/simulation_state.h"
 #include "simulator/timeline/incarnation.h"
 
 namespace peerex {
@@ -55,7 +57,8 @@ class Simulation : SimulationControl {
              HistoryWriter& history)
       : options_(options),
         executor_(options.create_executor(environment, options.assignment)),
-        nodes_started_(start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
+        nodes_started_(options.checkpoint ? std::future<void>()
+                                          : start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
         replay_log_(environment.run_directory, scenario, history.is_recoverable()),
         plant_(scenario, environment.flows, history, options.initial_setpoints),
         injector_(plant_, *executor_, deferred_, replay_log_, options.is_event_postponed),
@@ -67,7 +70,7 @@ class Simulation : SimulationControl {
     plant_.on_disk_loss = options.on_disk_loss;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);
-    nodes_started_.get();
+    if (nodes_started_.valid()) nodes_started_.get();
     const auto worker_count = static_cast<int>(options.assignment.worker_cpus.size());
     pool_.add_task(get_physics_worker(worker_count), physics_task_, true);
     for (int index = 0; index < worker_count; ++index) {
@@ -78,7 +81,6 @@ class Simulation : SimulationControl {
     for (int unit = 0; unit < scenario.plant.layout.unit_count; ++unit) units_.emplace_back(plant_, unit);
     placement_.emplace(plant_, units_, node_tasks_, std::bind_front(&EventInjector::send_operator_requests, &injector_),
                        options.assignment.node_workers, options.policy.divides_units);
-    balancer_.emplace(plant_, *placement_, pool_, *executor_, options.assignment.worker_cpus, options.speed > 0);
     for (const LanId lan : {0, 1}) {
       // No node can get far without LAN A, so pacing it paces the plant.
       const auto pace_window = [this, lan](TimeNs time_ns) {
@@ -88,14 +90,23 @@ class Simulation : SimulationControl {
                               pace_window);
       pool_.add_task(get_lan_worker(lan, worker_count), lan_tasks_.back(), true);
     }
+    if (options.checkpoint) {
+      state_.load_checkpoint(*options.checkpoint, worker_count);
+      injector_.resume_events(options.is_event_postponed);
+      segment_start_ns_ = plant_.segment_end_ns;
+    }
+    balancer_.emplace(plant_, *placement_, pool_, *executor_, options.assignment.worker_cpus, options.speed > 0);
   }
 
   SimulationResult run() {
     options_.on_start(*this);
     TimeNs callback_time_ns = plant_.start_ns + floor_mod(-options_.callback_lead_ns, plant_.cycle_ns);
+    const TimeNs interval_ns = options_.callback_interval_cycles * plant_.cycle_ns;
+    if (options_.checkpoint)
+      callback_time_ns += (floor_div(plant_.segment_end_ns - callback_time_ns, interval_ns) + 1) * interval_ns;
     while (plant_.segment_end_ns < plant_.end_ns) {
-      if (plant_.segment_end_ns == callback_time_ns) {
-        callback_time_ns += options_.callback_interval_cycles * plant_.cycle_ns;
+      if (extra_callback_times_ns_.erase(plant_.segment_end_ns) > 0 || plant_.segment_end_ns == callback_time_ns) {
+        if (plant_.segment_end_ns == callback_time_ns) callback_time_ns += interval_ns;
         // Input that arrives during the wait must not be left for the next callback.
         pacer_.wait_until(plant_.segment_end_ns + options_.callback_lead_ns);
         injector_.poll_process_faults();
@@ -104,8 +115,8 @@ class Simulation : SimulationControl {
       injector_.apply_events(plant_.segment_end_ns);
       do {
         injector_.release_evidence();
-      } while (!run_segment(
-          std::min({injector_.get_event_limit_ns(), injector_.get_delayed_output_limit_ns(), callback_time_ns})));
+      } while (!run_segment(std::min({injector_.get_event_limit_ns(), injector_.get_delayed_output_limit_ns(),
+                                      callback_time_ns, *extra_callback_times_ns_.begin()})));
       balancer_->update_placement();
     }
     injector_.apply_events(plant_.end_ns);
@@ -134,6 +145,14 @@ class Simulation : SimulationControl {
   void request_stop() override {
     plant_.end_ns =
         std::min(plant_.end_ns, (ceil_div(injector_.find_injection_time_ns(), plant_.cycle_ns) + 1) * plant_.cycle_ns);
+  }
+
+  void schedule_callback(TimeNs time_ns) override {
+    if (time_ns > plant_.segment_end_ns) extra_callback_times_ns_.insert(time_ns);
+  }
+
+  std::optional<Checkpoint> save_checkpoint(std::shared_ptr<ContentStore> contents) override {
+    return state_.save_checkpoint(std::move(contents), pool_);
   }
 
   /// Decides which shortcuts the segment from segment_start_ns_ to end_ns may take.
@@ -242,6 +261,9 @@ class Simulation : SimulationControl {
   std::optional<LoadBalancer> balancer_;
   std::deque<LanTask> lan_tasks_;
   PhysicsTask physics_task_;
+  SimulationState state_{
+      {plant_, *executor_, injector_, deferred_, replay_log_, unpaired_until_ns_, units_, lan_tasks_}};
+  std::set<TimeNs> extra_callback_times_ns_{kNever};
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   WorkerPool pool_;
 };

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "checkpoint/checkpoint.h"
 #include "config/scenario.h"
 #include "core/histogram.h"
 #include "executor/interface/node_executor.h"
@@ -43,6 +44,12 @@ class SimulationControl {
   virtual std::vector<Event> end_events(const std::function<bool(const Event&)>& is_selected) = 0;
   /// Ends the run at the earliest reproducible instant, as if that had been its duration.
   virtual void request_stop() = 0;
+  /// Adds one call of on_cycle at `time_ns`, unless that is not later than get_time_ns().
+  virtual void schedule_callback(TimeNs time_ns) = 0;
+  /// Returns the whole state, except the history. Only in on_start and on_cycle. It changes no result of the run.
+  /// Large files go to `contents`, in the background. Returns nullopt if nodes are on other hosts, or if a process or
+  /// the host's disk has just failed; a later call can then succeed.
+  [[nodiscard]] virtual std::optional<Checkpoint> save_checkpoint(std::shared_ptr<ContentStore> contents) = 0;
 };
 
 struct SimulationOptions {
@@ -58,6 +65,10 @@ struct SimulationOptions {
   /// By index, the scenario's events that wait for schedule_postponed_event(). Until then the caller may replace, add
   /// or remove them, except for their request ids, awaited ids and failed requests, which are read at the start.
   std::vector<bool> is_event_postponed;
+  /// If set, the run continues from it, with a history that has exactly the rows of that instant. The nodes' disks are
+  /// put back, on_start sees the restored state, and on_cycle is next called at a later time. Throws StateError.
+  /// The scenario must be that of the saved run, but may have another duration, further events, and earlier ends.
+  std::shared_ptr<const Checkpoint> checkpoint;
   /// All threads stop this often, so that on_cycle can run and stopped processes can be polled.
   int callback_interval_cycles = 64;
   /// The callbacks come this long before the start of a cycle.
@@ -93,7 +104,7 @@ struct SimulationResult {
 };
 
 /// Runs the scenario in plant time, writes replay.toml and appends to `history`.
-/// The nodes' data directories must exist.
+/// Without a checkpoint, the nodes' data directories must exist.
 [[nodiscard]] SimulationResult simulate(const Scenario& scenario, const HostEnvironment& environment,
                                         const SimulationOptions& options, HistoryWriter& history);
 

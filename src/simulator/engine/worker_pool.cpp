@@ -64,6 +64,15 @@ void WorkerPool::run_segment() {
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
+void WorkerPool::run_jobs(std::size_t job_count, const std::function<void(std::size_t)>& run_job) {
+  std::atomic<std::size_t> next_index = 0;
+  take_jobs_ = [&] {
+    for (std::size_t index = next_index++; index < job_count; index = next_index++) run_job(index);
+  };
+  const std::shared_ptr<void> end_jobs(nullptr, [this](void*) { take_jobs_ = nullptr; });
+  run_segment();
+}
+
 void WorkerPool::interrupt() {
   is_interrupted_ = true;
   wake_workers(Sleep::kInSegment);
@@ -78,6 +87,7 @@ TimeNs WorkerPool::get_cpu_time_ns(int worker_index) {
 void WorkerPool::run_tasks(Worker& worker) try {
   if (worker.cpu != get_pinned_cpu()) pin_thread(worker.cpu);
   if (worker.requested_slice_ns != 0) request_time_slice(std::exchange(worker.requested_slice_ns, 0));
+  if (take_jobs_) return take_jobs_();
   const std::function<bool()> poll_tasks = [&] {
     bool has_advanced = false;
     for (Task* task : worker.central_tasks) {

@@ -43,6 +43,9 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
 
   /// Polls until every task is finished or interrupt() is called. Rethrows the first exception of a task.
   void run_segment();
+  /// Between segments: calls `run_job` with each index below `job_count`, in order, on whichever worker is free.
+  /// Rethrows the first exception.
+  void run_jobs(std::size_t job_count, const std::function<void(std::size_t)>& run_job);
   void interrupt();
   /// For a task that has made progress possible for a task of that worker, if neither is central.
   void wake_worker(int worker_index) { wake_worker(workers_[worker_index], Sleep::kInSegment); }
@@ -94,6 +97,8 @@ class WorkerPool {  // NOLINT(clang-analyzer-optin.performance.Padding): the pad
 
   std::deque<Worker> workers_;
   cpu_set_t original_affinity_{};
+  /// While it is set, each worker calls it instead of polling its tasks.
+  std::function<void()> take_jobs_;
   std::mutex error_mutex_;
   std::exception_ptr error_;
   alignas(64) std::atomic<std::uint64_t> segment_count_ = 0;

@@ -7,6 +7,7 @@
 
 #include "core/error.h"
 #include "core/parallel_tasks.h"
+#include "core/state_archive.h"
 #include "network/statistics.h"
 
 namespace peerex {
@@ -66,7 +67,13 @@ void NetworkMonitor::apply_bound(SimulationControl& control) {
 void NetworkMonitor::attach_lans(SimulationControl& control) {
   apply_bound(control);
   tracer_.emplace(plant_, flows_, std::array{&control.get_lan(0), &control.get_lan(1)});
+  if (const auto& checkpoint = options_.simulation.checkpoint; checkpoint && checkpoint->sections.contains("traces"))
+    load_state_bytes(checkpoint->get_section("traces"), *tracer_);
   for (LinkCapture& capture : captures_) capture.attach(control.get_lan(capture.get_lan()));
+}
+
+void NetworkMonitor::save_traces(Checkpoint& checkpoint) const {
+  if (tracer_) checkpoint.sections["traces"] = save_state_bytes(*tracer_);
 }
 
 void NetworkMonitor::collect_events() {

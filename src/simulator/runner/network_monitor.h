@@ -32,6 +32,10 @@ class NetworkMonitor {
   /// Closes the captures, and adds the `network` statistics, their metrics and any `control_traces` to `details`.
   void finish(SimulationControl& control, nlohmann::json& details);
 
+  /// Adds the traces of control messages to a checkpoint. attach_lans() continues from those of the options'
+  /// checkpoint.
+  void save_traces(Checkpoint& checkpoint) const;
+
  private:
   const RunOptions& options_;
   const PlantConfig& plant_;

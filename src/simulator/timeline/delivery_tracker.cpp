@@ -2,6 +2,7 @@
 
 #include "config/schedule.h"
 #include "core/error.h"
+#include "core/state_archive.h"
 
 namespace peerex {
 
@@ -173,5 +174,20 @@ void DeliveryTracker::write_first_bucket() {
   for (const auto& [publish_time_ns, failure] : bucket.failures) history_.append(unit_, publish_time_ns, failure);
   bucket.failures.clear();
 }
+
+bool DeliveryTracker::has_message(const Packet& packet) {
+  const std::size_t route_index = packet.envelope.flow - first_flow_;
+  return route_index < routes_.size() &&
+         (packet.tag & kIndexMask) - 1 < get_bucket(packet.tag >> kIndexBits).messages.size() &&
+         get_message(packet).route == routes_[route_index];
+}
+
+template <typename Archive>
+void DeliveryTracker::serialize(Archive& archive) {
+  archive(babbling_nodes_, first_cycle_index_, first_start_ns_, buckets_, disconnections_);
+  archive.require(std::has_single_bit(buckets_.size()), "the number of delivery buckets is no power of two");
+  bucket_mask_ = buckets_.size() - 1;
+}
+PEEREX_INSTANTIATE_SERIALIZE(DeliveryTracker);
 
 }  // namespace peerex

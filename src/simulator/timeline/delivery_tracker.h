@@ -51,6 +51,11 @@ class alignas(64) DeliveryTracker {
     while (first_start_ns_ + cycle_ns_ <= resolved_ns) write_first_bucket();
   }
 
+  /// Returns whether add_message() can have given a loaded packet its tag.
+  [[nodiscard]] bool has_message(const Packet& packet);
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   static constexpr std::uint32_t kLost = DeliveryFailure::kLost;
   /// A tag is the low bits of the cycle, followed by the message's one-based index in that cycle.
@@ -68,6 +73,8 @@ class alignas(64) DeliveryTracker {
     /// Bit n: the node of slot n subscribes.
     std::uint8_t subscriber_mask = 0;
     std::uint8_t subscriber_count = 0;
+
+    bool operator==(const Route&) const = default;
   };
 
   struct Message {

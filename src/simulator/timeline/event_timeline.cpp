@@ -1,5 +1,9 @@
 #include "simulator/timeline/event_timeline.h"
 
+#include <algorithm>
+
+#include "core/state_archive.h"
+
 namespace peerex {
 
 std::uint32_t EventTimeline::add_event(Event event) {
@@ -57,5 +61,20 @@ void EventTimeline::schedule_transitions(std::uint32_t event_index) {
     end_event(event_index, event.start_ns + event.duration_ns);
   }
 }
+
+template <typename Archive>
+void EventTimeline::serialize(Archive& archive) {
+  std::vector<std::uint32_t> active_indices(active_events_.size());
+  for (const auto& [event_index, event] : events_) {
+    const auto active = std::ranges::find(active_events_, &event);
+    if (active != active_events_.end()) active_indices[active - active_events_.begin()] = event_index;
+  }
+  archive(event_count_, events_, waiting_events_, transitions_, active_indices);
+  if constexpr (Archive::kIsLoading) {
+    active_events_.clear();
+    for (const std::uint32_t event_index : active_indices) active_events_.push_back(&events_.at(event_index));
+  }
+}
+PEEREX_INSTANTIATE_SERIALIZE(EventTimeline);
 
 }  // namespace peerex

@@ -54,6 +54,12 @@ class EventTimeline {
   /// In start order.
   [[nodiscard]] std::span<const Event* const> get_active_events() const { return active_events_; }
 
+  /// Counts the reserved indices.
+  [[nodiscard]] std::uint32_t get_event_count() const { return event_count_; }
+
+  template <typename Archive>
+  void serialize(Archive& archive);
+
  private:
   void schedule_transitions(std::uint32_t event_index);
 

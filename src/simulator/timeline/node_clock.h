@@ -21,6 +21,11 @@ class NodeClock {
     return drift_ == 0 ? undrifted_ns : undrifted_ns - get_drift_ns(undrifted_ns, drift_ / (1 + drift_));
   }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(offset_ns_, drift_start_ns_, drift_);
+  }
+
  private:
   [[nodiscard]] TimeNs get_drift_ns(TimeNs time_ns, double rate) const {
     return static_cast<TimeNs>(static_cast<double>(time_ns - drift_start_ns_) * rate);

@@ -28,6 +28,13 @@ class OperatorTraffic {
   /// Continues the unit's walk from a value that someone else requested, unless that value is invalid.
   void follow_setpoint(UnitId unit, ControlMode mode, double value_pu);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(random_, next_time_ns_);
+    archive.transfer_fixed(setpoints_);
+    archive.require(next_time_ns_ == kNever || !cumulative_weights_.empty(), "the scenario has no operators");
+  }
+
  private:
   void draw_next_time();
 

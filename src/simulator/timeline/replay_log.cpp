@@ -8,6 +8,7 @@
 #include "config/table_writer.h"
 #include "config/text_input.h"
 #include "core/error.h"
+#include "core/state_archive.h"
 #include "history/writer.h"
 
 namespace peerex {
@@ -152,6 +153,52 @@ void ReplayLog::write_changes() {
   } catch (const std::system_error&) {
     if (!is_recoverable_) throw;
   }
+}
+
+/// What a log adds to its scenario.
+struct ReplayLog::SavedLog {
+  std::uint32_t event_count = 0;
+  std::uint64_t change_count = 0;
+  /// The end of replay.toml, if the log has rotated.
+  std::optional<TimeNs> end_ns;
+  /// The duration and the retry policy of each event of the scenario.
+  std::vector<std::pair<TimeNs, RetryPolicy>> scripted_events;
+  /// The appended text and events of each file.
+  std::map<std::uint32_t, std::pair<std::string, std::vector<AppendedEvent>>> files;
+};
+
+void ReplayLog::save(StateWriter& archive) const {
+  SavedLog log{event_count_, change_count_, has_rotated_ ? std::optional(scenario_.duration_ns) : std::nullopt};
+  for (const Event& event : scenario_.events) log.scripted_events.emplace_back(event.duration_ns, event.retry_policy);
+  for (const auto& [first_index, file] : files_)
+    log.files[first_index] = {file.writer.get_text().substr(file.scenario_size), file.events};
+  archive(log);
+}
+
+void ReplayLog::load(StateReader& archive) {
+  SavedLog log;
+  archive(log);
+  if (log.scripted_events.size() != scenario_.events.size()) {
+    archive.require(log.event_count == log.scripted_events.size() || log.event_count <= scenario_.events.size(),
+                    "the scenario lists only some of the events that the saved run added");
+    return;
+  }
+  event_count_ = log.event_count;
+  change_count_ = log.change_count;
+  for (Event* event = scenario_.events.data(); const auto& [duration_ns, retry_policy] : log.scripted_events) {
+    event->duration_ns = std::min(event->duration_ns, duration_ns);
+    if (event->retry_policy == RetryPolicy::kListed) event->retry_policy = retry_policy;
+    ++event;
+  }
+  for (auto& [first_index, content] : log.files) {
+    if (first_index != 0) add_file(first_index);
+    files_.at(first_index).writer.append_text(content.first);
+    files_.at(first_index).events = std::move(content.second);
+  }
+  has_rotated_ = log.end_ns.has_value();
+  if (log.end_ns) end_replay(*log.end_ns);
+  if (!run_directory_.empty()) update_scenario_text();
+  write_changes();
 }
 
 }  // namespace peerex

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "config/scenario.h"
+#include "core/state_archive_fwd.h"
 #include "history/event_file_writer.h"
 
 namespace peerex {
@@ -39,6 +40,10 @@ class ReplayLog {
   /// Records the run's actual duration. No call may follow.
   void finish(TimeNs duration_ns);
 
+  /// Loading requires a new log, and rewrites its files. A scenario that lists the appended events needs none of them.
+  void save(StateWriter& archive) const;
+  void load(StateReader& archive);
+
  private:
   struct AppendedEvent {
     /// Counts from the end of the scenario's text.
@@ -54,6 +59,8 @@ class ReplayLog {
     std::size_t scripted_count = 0;
     std::vector<AppendedEvent> events;
   };
+
+  struct SavedLog;
 
   void add_file(std::uint32_t first_index);
   /// The run has resolved RetryPolicy::kListed without the appended `event`, and so must its replay.

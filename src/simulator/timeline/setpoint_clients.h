@@ -24,6 +24,11 @@ class SetpointClients {
   /// Returns the request id if `reply` is an acknowledgement that an event of the scenario names.
   [[nodiscard]] std::optional<std::string> handle_reply(const ClientReply& reply);
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(attempt_count_, awaited_attempts_);
+  }
+
  private:
   /// Returns what the client of `event` declares about its other attempts.
   [[nodiscard]] AttemptKind get_attempt_kind(const Event& event) const;

@@ -10,6 +10,11 @@ class TriggerContact {
   void close_contact(TimeNs time_ns, TimeNs cycle_ns) { opening_ns_ = time_ns + cycle_ns; }
   [[nodiscard]] bool is_closed(TimeNs time_ns) const { return time_ns < opening_ns_; }
 
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(opening_ns_);
+  }
+
  private:
   TimeNs opening_ns_ = -kNever;
 };

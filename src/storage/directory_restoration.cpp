@@ -1,0 +1,77 @@
+#include "storage/directory_restoration.h"
+#include <fcntl.h>
+#include "core/file.h"
+#include "core/parallel_tasks.h"
+#include "storage/data_directory.h"
+
+namespace peerex {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Concurrent syncs share the device's cache flushes.
+constexpr int kThreadCount = 32;
+
+/// Deletes all but the directories and the regular files in `kept_paths`. It follows no symbolic link.
+void remove_other_files(const fs::path& directory, const std::set<fs::path>& kept_paths) {
+  for (const fs::directory_entry& entry : std::vector<fs::directory_entry>(fs::directory_iterator(directory), {})) {
+    const fs::file_status status = entry.symlink_status();
+    if (is_directory(status) && !kept_paths.contains(entry)) {
+      remove_other_files(entry, kept_paths);
+    } else if (!is_regular_file(status) || !kept_paths.contains(entry)) {
+      fs::remove_all(entry);
+    }
+  }
+}
+
+void restore_file(const fs::path& path, const SavedFile& file, const ContentStore& contents) {
+  if (!exists(path) || file_size(path) != file.size || compute_content_id(read_file_bytes(path)) != file.id) {
+    const StateBytes content = read_saved_file(file, contents);
+    fs::remove(path);
+    write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL), content);
+  }
+  sync_file(path);
+}
+
+}  // namespace
+
+const std::vector<SavedFiles>& get_valid_disks(const Checkpoint& checkpoint, const Layout& layout) {
+  const std::vector<SavedFiles>& disks = checkpoint.disks.get();
+  if (std::ssize(disks) != layout.get_node_count()) throw StateError("the number of disks is not that of the nodes");
+  for (const SavedFiles& files : disks) {
+    if (!std::ranges::all_of(files, is_confined_path, &SavedFile::path))
+      throw StateError("the path of a file is outside its node's directory");
+  }
+  return disks;
+}
+
+void restore_node_directories(const HostEnvironment& environment, const Checkpoint& checkpoint) {
+  const Layout& layout = environment.plant.layout;
+  const std::vector<SavedFiles>& disks = get_valid_disks(checkpoint, layout);
+  std::vector<std::pair<fs::path, const SavedFile*>> files;
+  std::set<fs::path> directories;
+  for (int node = 0; node < layout.get_node_count(); ++node) {
+    const fs::path directory = DataDirectory(environment, node).get_path();
+    std::set<fs::path> paths;
+    for (const SavedFile& file : disks[node]) {
+      const fs::path& path = files.emplace_back(directory / file.path, &file).first;
+      paths.insert(path);
+      directories.insert(path.parent_path());
+    }
+    if (exists(directory)) remove_other_files(directory, paths);
+    if (layout.get_role(node) != NodeRole::kBridge) directories.insert(directory);
+  }
+  for (const fs::path& directory : directories) fs::create_directories(directory);
+  run_parallel_tasks(files.size(), kThreadCount, [&](std::size_t index) {
+    restore_file(files[index].first, *files[index].second, *checkpoint.contents);
+  });
+  const fs::path nodes_directory = environment.run_directory / "nodes";
+  std::vector<fs::path> changed_directories{environment.run_directory, nodes_directory};
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(nodes_directory)) {
+    if (entry.is_directory()) changed_directories.push_back(entry);
+  }
+  run_parallel_tasks(changed_directories.size(), kThreadCount,
+                     [&](std::size_t index) { sync_directory(changed_directories[index]); });
+}
+
+}  // namespace peerex
