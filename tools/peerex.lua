@@ -3,7 +3,7 @@
 
 local protocol = Proto("peerex", "peerex publish-subscribe")
 
-local WIRE_VERSION = 4
+local WIRE_VERSION = 5
 local HEADER_BYTES = 32
 local MIN_PAYLOAD_BYTES = 42
 
@@ -22,7 +22,7 @@ local MODES = enumerate({ "voltage", "field_current", "reactive_power", "power_f
 local TYPE_BYTES = { uint8 = 1, uint16 = 2, uint32 = 4, int32 = 4, uint64 = 8, int64 = 8, float = 4, double = 8 }
 
 -- A layout lists { offset, type, name, optional value names }. The type "bytes" takes the rest of the frame.
--- A field with the offset false exists only in older versions.
+-- A field with the offset false exists only in older versions. One with `state` exists only in a peer state with that value.
 local HEADER = {
   { 0, "uint32", "checksum" }, { 4, "uint8", "version" }, { 5, "uint8", "topic", TOPICS }, { 6, "uint16", "source" },
   { 8, "uint64", "incarnation" }, { 16, "uint64", "sequence" }, { 24, "int64", "cycle" },
@@ -43,19 +43,23 @@ local MESSAGES = {
     { 1, "uint8", "origin", enumerate({ "none", "store", "memory", "incomplete_store" }), mask = 0x03 },
     { 2, "uint8", "mode", MODES, mask = 0x07 }, { 4, "float", "command" },
     { 8, "uint64", "setpoint_version", length = 7 },
-    { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle" }, { 32, "bytes", "regulator" },
+    { 16, "double", "setpoint_pu" }, { 24, "int64", "regulator_cycle", state = 0 }, { 32, "bytes", "regulator" },
     { false, "uint8", "sensor_count" }, { 3, "uint8", "excluded_sensor_mask" },
     { 1, "uint8", "has_sensor_vote", enumerate({ "no", "yes" }), mask = 0x08 },
     { 1, "uint8", "sample_count", {}, mask = 0xf0 },
-    { 0, "uint8", "missing_sensor_mask_low", {}, mask = 0xf0 },
-    { 2, "uint8", "missing_sensor_mask_high", {}, mask = 0xf0 },
+    { false, "uint8", "missing_sensor_mask_low", {}, mask = 0xf0 },
+    { false, "uint8", "missing_sensor_mask_high", {}, mask = 0xf0 },
     { 1, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_latest", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
-    { 2, "uint8", "hears_all_peers", enumerate({ "no", "yes" }), mask = 0x08 },
-    { 15, "uint8", "reference_index", {}, mask = 0x06 },
+    { false, "uint8", "hears_all_peers", enumerate({ "no", "yes" }), mask = 0x08 },
+    { false, "uint8", "reference_index", {}, mask = 0x06 },
     { 15, "uint8", "has_missed_version", enumerate({ "no", "yes" }), mask = 0x08 },
     { 15, "uint8", "absent_mask", {}, mask = 0xf0 },
+    { 0, "uint8", "source_mask", {}, mask = 0xf0 },
+    { 24, "uint64", "measurement_code", length = 7, state = 1 }, { 31, "uint8", "outvoted_sensor_mask", state = 1 },
+    -- The header's cycle.
+    { 24 - HEADER_BYTES, "int64", "regulator_cycle", state = 1 },
   },
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
@@ -148,6 +152,10 @@ for version, peer_state in ipairs({ { 0, 1, 24, 48, 8, 16, 56, 64 }, { 0, 1, 2, 
   }
 end
 OLD_MESSAGES[3] = { peer_state = move_fields(MESSAGES.peer_state, { 0, 1, 2, 4, 8, 16, 24, 32, false, 3, 1, 1 }) }
+OLD_MESSAGES[4] = {
+  peer_state = move_fields(MESSAGES.peer_state, { 0, 1, 2, 4, 8, 16, 24, 32, false, 3, 1, 1, 0, 2, 1, 0, 0, 2, 15, 15, 15 }),
+}
+OLD_MESSAGES[4].peer_state[5].length = 7
 
 local bad_checksum = ProtoExpert.new("peerex.bad_checksum", "Bad checksum", expert.group.CHECKSUM, expert.severity.ERROR)
 local undecodable = ProtoExpert.new("peerex.undecodable", "Truncated header or unknown version",
@@ -191,8 +199,9 @@ local function compute_crc32c(bytes)
 end
 
 local function add_fields(tree, buffer, base_offset, layout)
+  local state = buffer:len() > base_offset and buffer(base_offset, 1):uint() % 4
   for _, entry in ipairs(layout) do
-    if entry[1] then
+    if entry[1] and (not entry.state or entry.state == state) then
       local offset = base_offset + entry[1]
       local length = entry.length or TYPE_BYTES[entry[2]] or buffer:len() - offset
       if length <= 0 or offset + length > buffer:len() then return end

@@ -2,10 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+#include <numeric>
+
 namespace peerex {
 namespace {
 
 constexpr double kMatchTolerance = 0.002;
+/// In multiples of sensor.noise_rms_pu, the distance between the measurements of two sets of right sensors.
+constexpr double kMaxNoiseFactor = 8;
+/// A smaller difference of two voltages can vanish in the rounding of the regulator's state.
+constexpr double kVoltageResolutionPu = 1e-4;
 
 /// Returns the publish times from the last frame of `sender` that is due at `receiver` by `due_ns` until `due_ns`, or
 /// nullopt if a fault can have withheld that frame.
@@ -79,7 +86,9 @@ std::vector<StepState> read_states(const UnitEvidence& evidence, NodeId controll
   const auto snapshots = read_rows<RegulatorSnapshot>(history, controller, window);
   std::vector<StepState> states;
   visit_rows<ControllerObservation>(history, controller, window, [&](TimeNs row_ns, const ControllerObservation& row) {
-    const auto snapshot = std::ranges::find(snapshots, row_ns, &Timed<RegulatorSnapshot>::time_ns);
+    const auto snapshot = std::ranges::find_if(snapshots, [&](const Timed<RegulatorSnapshot>& timed) {
+      return timed.time_ns == row_ns && timed.row.cycle == row.cycle;
+    });
     if (!needs_snapshots) {
       states.push_back({row});
     } else if (snapshot != snapshots.end()) {
@@ -87,6 +96,30 @@ std::vector<StepState> read_states(const UnitEvidence& evidence, NodeId controll
     }
   });
   return states;
+}
+
+/// Returns `previous`, the joiner's step before the one at `time_ns`, with the result that the later step recomputed
+/// for it from a peer's measurement. Returns nullopt without such a result, or if noise does not explain the distance
+/// of the joiner's own measurement from that of every peer.
+std::optional<StepState> find_recomputation(const UnitEvidence& evidence, NodeId joiner, TimeNs time_ns,
+                                            StepState previous, std::span<const StepState> peers) {
+  const double tolerance_pu = kMaxNoiseFactor * evidence.station.plant.sensor.noise_rms_pu + kVoltageResolutionPu;
+  const auto has_same_voltage = [&, own_pu = previous.row.measured_voltage_pu](const StepState& peer) {
+    const float peer_pu = peer.row.measured_voltage_pu;
+    return std::abs(own_pu - peer_pu) <= tolerance_pu || (std::isnan(own_pu) && std::isnan(peer_pu));
+  };
+  if (std::ranges::none_of(peers, has_same_voltage)) return std::nullopt;
+  for (const auto& [row_ns, snapshot] :
+       read_rows<RegulatorSnapshot>(evidence.station.history, joiner, {time_ns, time_ns + 1})) {
+    if (snapshot.cycle != previous.row.cycle) continue;
+    previous.snapshot = snapshot;
+    previous.row.integrator = snapshot.components.front();
+    previous.row.command = snapshot.recomputed_command;
+    previous.row.state_sum =
+        static_cast<float>(std::accumulate(snapshot.components.begin(), snapshot.components.end(), 0.0));
+    return previous;
+  }
+  return std::nullopt;
 }
 
 /// Returns what separates `own` from `peers`. A value matches within kMatchTolerance of the range of the peers' values,
@@ -158,6 +191,8 @@ std::optional<std::string> find_state_mismatch(const UnitEvidence& evidence, Nod
   }
   // A setpoint or a sample that reaches only some controllers in the later cycle separates established peers too.
   if (own[1] && !describe_difference(*own[1], peers[1])) return std::nullopt;
+  const auto recomputed = own[1] ? find_recomputation(evidence, joiner, time_ns, *own[1], peers[1]) : std::nullopt;
+  if (recomputed && !describe_difference(*recomputed, peers[1])) return std::nullopt;
   if (own[2] && are_all_peers_late(evidence, joiner, time_ns) && !describe_difference(*own[2], peers[2]))
     return std::nullopt;
   const auto difference = own[0] ? describe_difference(*own[0], peers[0]) : "no regulator snapshot";

@@ -66,10 +66,13 @@ struct ControllerObservation {
 
 /// A controller's whole regulator state at the end of a step. It is reported by each step that advances the regulator
 /// with an incomplete `peer_mask`, which includes every controller's step in the cycle of a joiner's first command.
+/// If that joiner matched by recomputing a peer's step, it first reports the result, with the previous `cycle`.
 struct RegulatorSnapshot {
   Cycle cycle = 0;
-  /// In the order of RegulatorState, followed by zeros.
-  std::array<float, 28> components{};
+  /// In the order of RegulatorState.
+  std::array<float, 27> components{};
+  /// 0 in the snapshot of the step's own cycle.
+  float recomputed_command = 0;
 };
 
 enum class Alarm : std::uint8_t {

@@ -12,7 +12,7 @@
 
 namespace peerex {
 
-inline constexpr std::uint8_t kWireVersion = 4;
+inline constexpr std::uint8_t kWireVersion = 5;
 
 /// The first bytes of every frame's payload; the message follows. See docs/wire-format.md.
 struct FrameHeader {

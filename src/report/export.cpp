@@ -197,13 +197,16 @@ class TableExporter {
 
   void export_regulators() const {
     std::string header = "time_us,node,cycle";
-    for (std::size_t index = 0; index < RegulatorSnapshot{}.components.size(); ++index)
+    for (std::size_t index = 0; index <= RegulatorSnapshot{}.components.size(); ++index)
       header += fmt::format(",state_{}", index);
     sink_(header + "\n");
     export_streams<RegulatorSnapshot>(
         select_nodes(), [](CsvWriter& csv, double time_us, const Source& source, const auto& row) {
-          std::apply([&](auto... components) { csv.add_row(time_us, source.name, row.cycle, components...); },
-                     row.components);
+          std::apply(
+              [&](auto... components) {
+                csv.add_row(time_us, source.name, row.cycle, components..., row.recomputed_command);
+              },
+              row.components);
         });
   }
 

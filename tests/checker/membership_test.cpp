@@ -116,6 +116,51 @@ TEST(Rejoin, ComparesEachComponentOfTheState) {
   }
 }
 
+/// u01.c2's own commands differ from its peers'. Its first, in cycle 104, comes with a recomputation of cycle 103.
+bool has_mismatch_despite_recomputation(void (*edit)(RegulatorSnapshot&), float voltage_error_pu = 0,
+                                        std::uint64_t version = 0) {
+  SyntheticRun run(kPause, {"sensor.noise_rms_pu = 0.001"});
+  RegulatorSnapshot snapshot{.components = {0.25F, 1.75F}};
+  for (const char* const name : {"u01.c1", "u01.c2", "u01.c3", "u01.c4"})
+    run.edit_rows<RegulatorSnapshot>(name, 100, 105,
+                                     [&](RegulatorSnapshot& row) { row.components = snapshot.components; });
+  run.edit_rows<ControllerObservation>("u01.c2", 100, 105, [&](ControllerObservation& row) {
+    row.command += 0.1;
+    row.measured_voltage_pu += voltage_error_pu;
+    if (row.cycle == 103) row.setpoint.version = version;
+  });
+  snapshot.cycle = 103;
+  snapshot.recomputed_command = 0.25F;
+  edit(snapshot);
+  run.add_row("u01.c2", 104.55, snapshot);
+  return run.write_and_check().has_safety_violation();
+}
+
+TEST(Rejoin, ComparesARecomputedStepLikeAnOwnOne) {
+  EXPECT_FALSE(has_mismatch_despite_recomputation([](RegulatorSnapshot&) {}));
+  EXPECT_TRUE(has_mismatch_despite_recomputation([](RegulatorSnapshot&) {}, 0, 1));
+  EXPECT_TRUE(has_mismatch_despite_recomputation([](RegulatorSnapshot& row) { row.cycle = 102; }));
+  EXPECT_TRUE(has_mismatch_despite_recomputation([](RegulatorSnapshot& row) { row.recomputed_command += 0.0021F; }));
+  EXPECT_TRUE(has_mismatch_despite_recomputation([](RegulatorSnapshot& row) {
+    row.components[3] += 0.0021F;
+    row.components[17] -= 0.0021F;
+  }));
+}
+
+TEST(Rejoin, RecomputationCountsOnlyIfNoiseExplainsTheJoinersOwnVoltage) {
+  for (const float error_pu : {0.008F, -0.0082F, 0.0082F, std::numeric_limits<float>::quiet_NaN()})
+    EXPECT_EQ(has_mismatch_despite_recomputation([](RegulatorSnapshot&) {}, error_pu), error_pu != 0.008F) << error_pu;
+}
+
+TEST(Rejoin, GatewayThatReachesNoControllerDoesNotExcuseASlowRejoin) {
+  SyntheticRun run(R"(event = [{at_ms = 10, type = 'isolate', target = 'gateway2'},
+                               {at_ms = 20, type = 'isolate', target = 'u01.c2', from = ['u01.s[2-6]', 'u01.c[34]']},
+                               {at_ms = 50, type = 'pause', target = 'u01.c2', duration_ms = 50}])");
+  for (int time_ms = 90; time_ms < 130; ++time_ms) run.set_target("", time_ms, time_ms, 1);
+  run.set_joining("u01.c2", 100, 120);
+  EXPECT_EQ(run.write_and_check().get_promise(Promise::kRejoin).verdict, Verdict::kFail);
+}
+
 TEST(Rejoin, FailsForAFirstCommandWithoutASnapshot) {
   SyntheticRun run(kPause);
   run.erase_rows<RegulatorSnapshot>("u01.c2", 100, 105);

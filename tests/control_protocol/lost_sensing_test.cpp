@@ -184,12 +184,13 @@ TEST(LostSensing, ControllersThatDisagreeOnThreeWrongSensorsAllExcludeThem) {
   EXPECT_LT(get_max_voltage_error_pu(cut), 0.01);
 }
 
-TEST(LostSensing, JoinerMatchesOnceItsPeersBudgetHasRefilled) {
+TEST(LostSensing, JoinerWithOneNoisySensorRejoinsFiftyTimesASecond) {
   const UnitRun run(700,
                     {make_event(100, "isolate", "u01.c2", 0, "from = 'u01.s[2-6]'"),
                      make_event(200, "pause", "u01.c2", 5, "repeat_count = 8, repeat_interval_ms = 20")},
                     kNoisyStabiliser);
   EXPECT_EQ(run.read_rows<ControllerObservation>("u01.c2").back().row.state, ControllerState::kDriving);
+  EXPECT_EQ(run.get_verdict(Promise::kRejoin), Verdict::kPass);
 }
 
 TEST(LostSensing, ControllersAgreeOnThreeWrongSensorsDespiteADeadBridgeOrAnUnheardController) {

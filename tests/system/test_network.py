@@ -207,7 +207,29 @@ def test_dissector_separates_the_setpoint_version_from_the_bits_above_it():
                  { at_ms = 20, type = "pause", target = "u01.c1", duration_ms = 3 }]""", "--capture", "u01.c1/a")
     rows = read_capture("peerex.peer_state.state", "peerex.peer_state.setpoint_version")
     assert {version for version, in rows} == {"0"}
-    assert read_capture("peerex.peer_state.reference_index > 0", "peerex.source_name")[0] == ["u01.c1"]
+
+
+def test_dissector_shows_the_measurement_and_the_sources_of_a_peer_state():
+    run_scenario("""
+        duration_ms = 30
+        plant.unit_count = 1
+        event = [{ at_ms = 5, type = "sensor_fault", target = "u01.s2", mode = "gain", gain = 1.008 },
+                 { at_ms = 20, type = "pause", target = "u01.c1", duration_ms = 3 }]""", "--capture", "u01.c1/a")
+    fields = ["state", "source_mask", "regulator_cycle", "outvoted_sensor_mask", "measurement_code"]
+    rows = read_capture("peerex.peer_state.state && peerex.cycle == 24", "peerex.source_name",
+                        *(f"peerex.peer_state.{field}" for field in fields))
+    joiner, *drivers = (row[1:] for row in sorted(rows))
+    assert joiner == ["0", "14", "24", "", ""]
+    assert drivers == 3 * [["1", "14", "24", "2", drivers[0][-1]]] and 0 < int(drivers[0][-1]) < 2**54
+
+
+def test_dissector_decodes_a_peer_state_of_wire_version_4():
+    fields = ["version", "cycle", *(f"peer_state.{name}" for name in [
+        "regulator_cycle", "setpoint_version", "missing_sensor_mask_low", "reference_index", "source_mask"])]
+    [values] = read_capture('peerex.peer_state.state == 0 && peerex.source_name == "u01.c1"',
+                            *(f"peerex.{field}" for field in fields),
+                            capture=SOURCE_DIRECTORY / "tests/system/wire_version_4.pcap")
+    assert values == ["4", "24", "24", "0", "1", "2", ""]
 
 
 def test_published_peer_state_equals_the_controllers_own():

@@ -191,27 +191,25 @@ def make_isolation(node: str, peers: str, direction: str = "both") -> str:
 @pytest.mark.parametrize("sensors, isolations", [
     ("s[2-6]", [("c2", "c4", "out")]), ("s[3-6]", [("s1", "c4")]),
     ("s[3-6]", [("c2", "c[34]", "out"), ("s2", "c[14]")])])
-def test_noisy_joiner_matches_although_a_driver_cannot_take_its_turn(sensors, isolations):
+def test_noisy_joiner_matches_although_a_driver_misses_it_or_its_sensors(sensors, isolations):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 50, repeat_count = 6, '
              "repeat_interval_ms = 500}")
     run_unit(3000, "sensor.noise_rms_pu = 0.002",
              [make_isolation("c2", sensors), pause, *(make_isolation(*isolation) for isolation in isolations)])
 
 
-def test_turns_for_a_joiner_stop_if_a_bridge_fires_them():
+def test_endless_joiner_does_not_swing_the_field_through_a_bridge_that_hears_one_peer():
     run_unit(3000, f"plant.bridges_per_unit = 2\n{NOISY_STABILISER}",
              [make_isolation("c2", "s[2-6]"), make_isolation("b1", "c[234]"),
               '{at_ms = 200, type = "clock_error", target = "u01.c2", offset_us = 600}'])
 
 
-def test_gateway_that_reaches_no_controller_does_not_excuse_a_slow_rejoin():
-    # The joiner waits for the budget of its only peer, which one bridge cannot outvote.
+def test_noisy_joiner_that_hears_one_peer_rejoins_during_a_stream_of_setpoints():
     events = ['{at_ms = 50, type = "isolate", target = "gateway2"}', make_isolation("c2", "s[2-6]"),
               make_isolation("c2", "c[34]"), make_isolation("b1", "c[234]", "in"),
               '{at_ms = 300, type = "pause", target = "u01.c2", duration_ms = 5, repeat_count = 20, '
               "repeat_interval_ms = 50}"]
-    run_unit(1500, "sensor.noise_rms_pu = 0.004\noperators = {rate_per_s = 4000, step_pu = 1e-5}", events, 1)
-    assert json.loads(Path("run/report.json").read_text())["promises"]["rejoin"]["verdict"] == "fail"
+    run_unit(1500, "sensor.noise_rms_pu = 0.004\noperators = {rate_per_s = 4000, step_pu = 1e-5}", events)
 
 
 def test_noise_is_not_named_as_the_cause_if_bridges_miss_commands():
@@ -232,8 +230,7 @@ def test_lossy_joiner_with_one_sensor_does_not_swing_the_field(loss_ratio, durat
               f'{{at_ms = 200, type = "link_noise", target = "u01.c2/*", loss_ratio = {loss_ratio}}}'])
 
 
-@pytest.mark.parametrize("events", [[], pytest.param([make_isolation("c2", "c[34]")], marks=pytest.mark.xfail(
-    strict=True, reason="journal/joiner-asks-one-peer.md"))])
+@pytest.mark.parametrize("events", [[], [make_isolation("c2", "c[34]")]])
 def test_noisy_joiner_rejoins_twenty_times_a_second_beside_a_bridge_that_hears_one_peer(events):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c2", duration_ms = 3, repeat_count = 48, '
              "repeat_interval_ms = 50}")
@@ -241,8 +238,7 @@ def test_noisy_joiner_rejoins_twenty_times_a_second_beside_a_bridge_that_hears_o
              [make_isolation("c2", "s[2-6]"), pause, make_isolation("b1", "c[234]", "in"), *events])
 
 
-@pytest.mark.parametrize("controllers", ["c[124]", pytest.param("c[24]", marks=pytest.mark.xfail(
-    strict=True, reason="journal/joiner-asks-peer-without-budget.md"))])
+@pytest.mark.parametrize("controllers", ["c[124]", "c[24]"])
 def test_noisy_joiner_rejoins_beside_a_controller_that_never_joins(controllers):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c4", duration_ms = 50, repeat_count = 22, '
              "repeat_interval_ms = 503}")
@@ -251,8 +247,7 @@ def test_noisy_joiner_rejoins_beside_a_controller_that_never_joins(controllers):
               make_isolation("s2", controllers), pause])
 
 
-@pytest.mark.parametrize("events", [[], pytest.param([make_isolation("c4", "c1")], marks=pytest.mark.xfail(
-    strict=True, reason="journal/joiner-and-serving-peer-tie-the-vote.md"))])
+@pytest.mark.parametrize("events", [[], [make_isolation("c4", "c1")]])
 def test_frequent_joiner_with_one_sensor_does_not_swing_the_field_beside_a_crashed_sensor(events):
     pause = ('{at_ms = 200, type = "pause", target = "u01.c4", duration_ms = 3, repeat_count = 776, '
              "repeat_interval_ms = 25}")
@@ -357,8 +352,7 @@ def test_three_wrong_sensors_are_excluded_beside_a_controller_whose_commands_do_
                         '{at_ms = 608, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.8}'])
 
 
-@pytest.mark.parametrize("pause_ms", [250, pytest.param(207, marks=pytest.mark.xfail(
-    strict=True, reason="journal/withdrawn-request-fails-rejoin.md"))])
+@pytest.mark.parametrize("pause_ms", [250, 207])
 def test_noisy_joiner_rejoins_although_another_sensor_pauses(pause_ms):
     settings = """seed = 2
         regulator = {pss_model = "IEEEST", ieeest_input = "speed", ieeest_ks = 3, \

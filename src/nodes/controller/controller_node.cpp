@@ -15,8 +15,8 @@ namespace {
 constexpr double kNan = std::numeric_limits<double>::quiet_NaN();
 constexpr Measurement kNoMeasurement{kNan, kNan, kNan, kNan, kNan, kNan, kNan};
 
-RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state) {
-  RegulatorSnapshot snapshot{cycle};
+RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state, double recomputed_command = 0) {
+  RegulatorSnapshot snapshot{.cycle = cycle, .recomputed_command = static_cast<float>(recomputed_command)};
   static_assert(kRegulatorStateSize <= snapshot.components.size());
   std::ranges::transform(state, snapshot.components.begin(), [](double value) { return static_cast<float>(value); });
   return snapshot;
@@ -58,7 +58,7 @@ ControllerNode::ControllerNode(const BootContext& context, const Layout& layout,
       alarms_(context),
       sensors_(context.plant, context.node),
       store_(get_store_identity(context.plant, unit), context.disk, context.storage),
-      replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), layout,
+      replica_(Regulator(context.plant, unit, layout.get_node_name(context.node)), context.plant,
                select_boot_state(store_, context.plant.units[unit], layout.get_role_index(context.node))),
       server_(context, core_, replica_, store_),
       triggers_(context, core_),
@@ -86,7 +86,11 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   const auto& peers = replica_input.driving_peers.empty() ? replica_input.late_peers : replica_input.driving_peers;
   if (is_joining && !peers.empty()) sensors_.adopt_verdicts(select_reference_peer(peers));
   std::optional<SelectedMeasurement> selected = sensors_.read_measurement(core_);
-  if (selected) replica_input.missing_sensor_mask = sensors_.share_sensors(replica_input, is_joining, *selected);
+  if (selected) {
+    sensors_.apply_peer_votes(peers, input.cycle, *selected);
+    replica_input.outvoted_sensor_mask = sensors_.find_outvoted_mask(replica_input.driving_peers, *selected);
+    replica_input.measurement_code = replica_.get_codec().round_and_encode(selected->measurement);
+  }
   sensors_.set_fired_command(find_fired_command(state, replica_input));
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;
@@ -95,11 +99,11 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.excluded_sensor_mask = sensors_.get_excluded_mask();
   replica_input.has_sensor_probation = sensors_.has_own_probation();
   replica_input.has_old_samples = selected && selected->oldest_sample_cycle < input.cycle;
+  replica_input.has_current_sample = selected && (!replica_input.has_old_samples || sensors_.has_sample(input.cycle));
 
   replica_.begin_cycle(replica_input);
   if (is_joining && state.is_driving() && std::ranges::any_of(peers, &PeerState::has_sensor_probation))
     sensors_.adopt_probation();
-  if (selected && !state.is_driving() && !replica_.has_match()) sensors_.ask_next_peer(replica_input, *selected);
   server_.serve_frames();
   if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
@@ -124,6 +128,8 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
       .limiter_mask = result.value_or(RegulatorOutput{}).limiter_mask,
       .peer_mask = peer_mask,
       .sensor_mask = sensor_mask};
+  if (const auto recomputation = is_joining ? replica_.take_recomputation() : std::nullopt)
+    output.notifications.emplace_back(make_snapshot(input.cycle - 1, recomputation->state, recomputation->command));
   if (result && peer_mask != (1U << kControllersPerUnit) - 1)
     output.notifications.emplace_back(make_snapshot(input.cycle, state.regulator));
   if (was_driving != state.is_driving()) core_.request_status();
@@ -140,7 +146,7 @@ ControllerNode::ReceivedStates ControllerNode::read_peer_states(Cycle cycle) {
     if (state.is_driving()) received.driving_state_cycle = std::max(received.driving_state_cycle, state_cycle);
     if (state_cycle >= cycle || state_cycle < received.cycles[index]) return;
     received.cycles[index] = state_cycle;
-    received.states[index].construct_value([&] { return decode_peer_state(state, 1U << index); });
+    received.states[index].construct_value([&] { return decode_peer_state(state, state_cycle, 1U << index); });
   };
   if (std::exchange(has_early_state_, false)) {
     for (std::size_t index = 0; index < kControllersPerUnit; ++index) {

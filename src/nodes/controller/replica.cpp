@@ -19,8 +19,8 @@ using StateList = StaticVector<const PeerState*, kControllersPerUnit>;
 constexpr unsigned kAllControllersMask = (1U << kControllersPerUnit) - 1;
 /// Delays a rejoin by at most 3 of its 10 cycles.
 constexpr Cycle kWriteGapIntervalCycles = 4;
-/// For this long after a new setpoint version, a joiner expects another.
-constexpr Cycle kWriteStreamTimeoutCycles = 64;
+/// Bounds the drift between drivers beside a joiner that never joins.
+constexpr int kMaxUnvotedCycleCount = 16;
 
 StateList list_states(const ReplicaInput::PeerStates& peers, const PeerState* own_state = nullptr) {
   StateList states;
@@ -40,22 +40,11 @@ void adopt_regulator_state(const StateList& states, PeerState& result) {
     sensor_ranks.push_back(state->has_sensor_vote ? kMaxSensorsPerUnit + 1 : state->sample_count);
   }
   // Two states have no majority, and their mean would follow a bad sensor that one of them could not outvote. If
-  // neither could, the one that hears more sensors counts, which is the one that a joiner can match.
+  // neither could, the one that hears more sensors counts.
   if (newest_states.size() == 2 && sensor_ranks[0] != sensor_ranks[1])
     newest_states[0] = newest_states[1] = newest_states[sensor_ranks[0] > sensor_ranks[1] ? 0 : 1];
   result.regulator = select_state({newest_states.data(), newest_states.size()});
   result.regulator_cycle = newest_cycle;
-}
-
-/// A peer that serves a joiner continues from its own state, unless that joiner hears all three and can repeat the
-/// vote.
-void adopt_reference_state(const ReplicaInput& input, bool follows_one_peer, PeerState& result) {
-  if (input.driving_peers.size() != 2) return;
-  if (input.serving_peer != nullptr) {
-    result.regulator = input.serving_peer->regulator;
-  } else if (follows_one_peer) {
-    result.regulator = select_reference_peer(input.driving_peers).regulator;
-  }
 }
 
 /// Bounds the difference of each component and of any sum of components; errors of opposite sign cannot cancel.
@@ -108,12 +97,13 @@ const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers) {
   return *sorted[(sorted.size() - 1) / 2];
 }
 
-Replica::Replica(const Regulator& regulator, const Layout& layout, const PeerState& boot_state)
-    : witness_run_length_(get_witness_run_length(layout.bridges_per_unit)),
-      listening_cycles_(std::max(layout.bridges_per_unit, kVoteWindowCycles + 1)),
-      confirmation_cycles_(layout.bridges_per_unit == 2 ? 2 : 1),
+Replica::Replica(const Regulator& regulator, const PlantConfig& plant, const PeerState& boot_state)
+    : witness_run_length_(get_witness_run_length(plant.layout.bridges_per_unit)),
+      listening_cycles_(std::max(plant.layout.bridges_per_unit, kVoteWindowCycles + 1)),
+      confirmation_cycles_(plant.layout.bridges_per_unit == 2 ? 2 : 1),
       committed_version_(boot_state.is_target_durable ? boot_state.target.version : 0),
       state_(boot_state),
+      codec_(plant.sensor.noise_rms_pu),
       regulator_(regulator) {}
 
 void Replica::begin_cycle(const ReplicaInput& input) {
@@ -163,7 +153,6 @@ void Replica::begin_cycle(const ReplicaInput& input) {
 void Replica::update_write_gap(const ReplicaInput& input) {
   const std::uint64_t version = get_setpoint().version;
   const bool has_new_version = std::exchange(recent_versions_[cycle_ % 2 != 0 ? 1 : 0], version) != version;
-  if (has_new_version) version_change_cycle_ = cycle_;
   // An absent peer can be a joiner that this controller does not hear.
   const bool is_any_absent = !state_.is_driving() || input.driving_peers.size() + 1 < kControllersPerUnit;
   is_write_gap_ = has_new_version && is_any_absent && cycle_ % kWriteGapIntervalCycles == 0;
@@ -241,7 +230,7 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   if (!state_.is_driving() && !joining_->shadow) {
     // An adopted median can be the mean of two floats.
     round_state(state_.regulator, cycle_);
-    state_.missing_sensor_mask = 0;
+    state_.source_mask = 0;
     return std::nullopt;
   }
   const RegulatorOutput output =
@@ -250,27 +239,11 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.has_sensor_vote = input.sensor_count >= kMinVotingSampleCount;
   state_.sample_count = input.sample_count;
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
-  state_.missing_sensor_mask = input.missing_sensor_mask;
-  state_.reference_index = can_withdraw_request(input) ? get_controller_index(input.own_mask) : input.reference_index;
+  state_.outvoted_sensor_mask = input.outvoted_sensor_mask;
   state_.has_sensor_probation = input.has_sensor_probation;
-  state_.hears_all_peers =
-      input.driving_peers.size() + (state_.is_driving() ? input.joining_peers.size() : 0) + 1 == kControllersPerUnit;
+  state_.measurement_code = input.measurement_code;
   state_.regulator_cycle = cycle_;
   return output;
-}
-
-bool Replica::can_withdraw_request(const ReplicaInput& input) const {
-  if (input.serving_peer == nullptr || state_.is_driving()) return false;
-  // If the joiner does not drive after all, it needs the time for another attempt, and a next peer that hears it.
-  if (cycle_ > joining_->resume_cycle + kShadowMatchCycles ||
-      std::ranges::count_if(input.driving_peers, &PeerState::hears_all_peers) + 1 < int{kControllersPerUnit})
-    return false;
-  const Shadow& shadow = *joining_->shadow;
-  // Unequal states come from different sensors, and have matched only by chance.
-  if (!shadow.previous_result || shadow.previous_result->state != input.serving_peer->regulator) return false;
-  // A write can postpone the rejoin, and a cycle without the peer's service would then reset match_count.
-  return shadow.match_count == kShadowMatchCycles - 1 && shadow.setpoint.version == shadow.previous_version &&
-         cycle_ > version_change_cycle_ + kWriteStreamTimeoutCycles;
 }
 
 void Replica::stop_driving() {
@@ -337,7 +310,19 @@ void Replica::merge_peers(const ReplicaInput& input) {
         !is_target_superseded(*peer, state_.target.version, state_.absent_mask))
       adopt_target(peer->target);
   }
-  if (!input.keeps_own_state) adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
+  merge_regulator_states(input);
+}
+
+void Replica::merge_regulator_states(const ReplicaInput& input) {
+  // A joiner can repeat this step only if it has every state that the step begins from.
+  const auto lacks_source = [&](const PeerState* joiner) {
+    return (joiner->source_mask & input.own_mask) != 0 && (input.driving_peer_mask & ~joiner->source_mask) != 0;
+  };
+  const bool skips_vote =
+      std::ranges::any_of(input.joining_peers, lacks_source) && unvoted_cycle_count_ < kMaxUnvotedCycleCount;
+  unvoted_cycle_count_ = skips_vote ? unvoted_cycle_count_ + 1 : 0;
+  state_.source_mask = input.own_mask | (skips_vote ? 0 : input.driving_peer_mask);
+  if (!skips_vote) adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
 
 void Replica::update_witness_run(const Witness* witness) {
@@ -368,6 +353,7 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   joining_->silent_round = {};
   const auto previous_result = shadow ? std::optional(StepResult{state_.command, state_.regulator}) : std::nullopt;
   adopt_regulator_state(list_states(input.driving_peers), state_);
+  state_.source_mask = input.driving_peer_mask;
   if (input.measurement == nullptr) {
     shadow.reset();
     return;
@@ -376,32 +362,33 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   for (const PeerState* peer : input.driving_peers) keep_newest(target, peer->target);
   const std::uint8_t absent_mask = intersect_absent_masks(input.driving_peers, target->version);
 
-  const int match_count = shadow && matches_peer(*shadow, *target, input, are_peers_late)
-                              ? std::min(shadow->match_count + 1, kShadowMatchCycles)
-                              : 0;
+  const bool has_own_match = shadow && matches_peer(*shadow, *target, input, are_peers_late);
+  // A regulator can amplify the noise by which two sets of right sensors differ beyond kShadowTolerance. That needs
+  // timely peers, because the projection of a late one uses this controller's samples.
+  const auto recomputation =
+      shadow && !has_own_match && !are_peers_late ? recompute_peer_step(*shadow, *target, input) : std::nullopt;
+  const int match_count = has_own_match || recomputation ? std::min(shadow->match_count + 1, kShadowMatchCycles) : 0;
   // The shadow must have had the peers' setpoint in the cycle of their newest state, and since.
   if (match_count < kShadowMatchCycles || shadow->setpoint != *target ||
       (state_.is_target_durable && state_.target.version > target->version && !has_latest_target(input.driving_peers) &&
        !is_target_superseded(state_, target->version, absent_mask)) ||
       (are_peers_late && shadow->previous_version != target->version)) {
-    // Two peers that do not hear each other keep different states, whose mean matches neither.
-    const bool follows_one_peer = shadow && shadow->follows_one_peer != (match_count == 0);
-    adopt_reference_state(input, follows_one_peer, state_);
-    shadow = Shadow{match_count,    *target, state_.regulator, follows_one_peer, shadow ? shadow->setpoint.version : 0,
-                    previous_result};
+    shadow = Shadow{match_count, *target, state_.regulator, {}, shadow ? shadow->setpoint.version : 0, previous_result};
+    if (are_peers_late || !input.has_current_sample) return;
+    for (const PeerState* peer : input.driving_peers) shadow->peers.push_back(*peer);
     return;
   }
-  adopt_reference_state(input, shadow->follows_one_peer, state_);
+  joining_->recomputation = recomputation;
   // A peer that drove through the shadow cycles has every acknowledged version, so an uncommitted higher one is
   // dropped.
   begin_driving(*target, absent_mask);
   shadow.reset();
 }
 
-bool Replica::StepResult::matches_peer(const PeerState& peer) const {
+bool StepResult::matches_peer(const PeerState& peer) const {
   // The whole state counts: at the ceiling, command and integrator match whatever the measurement is.
-  return std::abs(peer.command - command) <= kShadowTolerance &&
-         sum_absolute_differences(peer.regulator, state) <= kShadowTolerance;
+  return std::abs(peer.command - command) <= Replica::kShadowTolerance &&
+         sum_absolute_differences(peer.regulator, state) <= Replica::kShadowTolerance;
 }
 
 bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input,
@@ -421,6 +408,25 @@ bool Replica::matches_peer(const Shadow& shadow, const Setpoint& setpoint, const
       return true;
   }
   return false;
+}
+
+std::optional<StepResult> Replica::recompute_peer_step(const Shadow& shadow, const Setpoint& setpoint,
+                                                       const ReplicaInput& input) const {
+  for (const PeerState* peer : input.driving_peers) {
+    StateList sources;
+    for (const PeerState& source : shadow.peers) {
+      if ((source.own_mask & peer->source_mask) != 0) sources.push_back(&source);
+    }
+    if (sources.empty() || peer->target != setpoint) continue;
+    PeerState result;
+    adopt_regulator_state(sources, result);
+    // The decoded values are the peer's only if this controller's own sensors agree with them.
+    const Measurement measurement = codec_.decode_measurement(peer->measurement_code, *joining_->previous_measurement);
+    const double command = step_and_round(regulator_, measurement, setpoint, cycle_ - 1, result.regulator).command;
+    if (result.regulator == peer->regulator && static_cast<float>(command) == static_cast<float>(peer->command))
+      return StepResult{command, result.regulator};
+  }
+  return std::nullopt;
 }
 
 void Replica::update_silent_round(const ReplicaInput& input) {
@@ -509,6 +515,7 @@ void Replica::start_driving(const ReplicaInput& input) {
     keep_newest(target, *stored);
   begin_driving(*target, find_absent_mask({present.data(), present.size()}, target->version));
   adopt_regulator_state(present, state_);
+  state_.source_mask = 0;
   if (state_.regulator_cycle == kNoCycle) {
     // A version that is ahead of the clock is from an earlier run.
     const auto version_cycle = static_cast<Cycle>(target->version / kVersionsPerCycle);

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <bit>
 #include <memory>
+#include <utility>
 
-#include "config/layout.h"
+#include "config/plant.h"
 #include "control/operating_point.h"
 #include "core/static_vector.h"
+#include "nodes/controller/measurement_codec.h"
 #include "nodes/messages/control_messages.h"
 
 namespace peerex {
@@ -15,25 +16,23 @@ struct ReplicaInput {
   using PeerStates = StaticVector<const PeerState*, kControllersPerUnit - 1>;
 
   Cycle cycle = 0;
-  /// nullptr without a fresh sample.
+  /// nullptr without a fresh sample. MeasurementCodec has rounded it, and returned measurement_code.
   const Measurement* measurement = nullptr;
+  std::uint64_t measurement_code = 0;
   std::uint8_t sensor_count = 0;
   /// See PeerState.
   std::uint8_t sample_count = 0;
   std::uint8_t excluded_sensor_mask = 0;
-  std::uint8_t missing_sensor_mask = 0;
-  std::uint8_t reference_index = 0;
+  std::uint8_t outvoted_sensor_mask = 0;
   bool has_sensor_probation = false;
-  /// Skips the vote on the regulator state, for a joiner that may hear only this controller and so cannot repeat it.
-  bool keeps_own_state = false;
   /// The measurement includes samples of the previous cycle.
   bool has_old_samples = false;
+  /// It includes one of this cycle, so a joiner can compare it with its peers' measurements.
+  bool has_current_sample = false;
   /// The peers' states, and the witness (or nullptr), of the previous cycle.
   PeerStates driving_peers;
   PeerStates joining_peers;
   const Witness* witness = nullptr;
-  /// The element of driving_peers that this joiner asks to leave sensors out, or nullptr.
-  const PeerState* serving_peer = nullptr;
   /// Driving peers whose newest state is one cycle older still.
   PeerStates late_peers;
   /// The latest cycle of a driving state that arrived in this step: of any age, or in the future if a clock is wrong.
@@ -46,13 +45,17 @@ struct ReplicaInput {
   bool was_paused = false;
 };
 
-[[nodiscard]] constexpr std::uint8_t get_controller_index(std::uint8_t own_mask) {
-  return static_cast<std::uint8_t>(std::countr_zero(own_mask));
-}
-
-/// Returns the peer that a joiner follows where the peers differ: one that hears the most sensors, whose measurement it
-/// is most likely to share. Of three such peers, it excludes the sensors that the majority does. Requires a peer.
+/// Returns the peer whose exclusions of sensors a joiner adopts: one that hears the most sensors. Of three such peers,
+/// it excludes the sensors that the majority does. Requires a peer.
 [[nodiscard]] const PeerState& select_reference_peer(const ReplicaInput::PeerStates& peers);
+
+/// What a joiner has computed for one cycle.
+struct StepResult {
+  double command;
+  RegulatorState state;
+
+  [[nodiscard]] bool matches_peer(const PeerState& peer) const;
+};
 
 /// One controller's copy of the unit's regulator state and setpoint, and its decision whether to drive.
 /// In each step call begin_cycle(), then adopt_target() for any write of a gateway, then regulate().
@@ -62,7 +65,7 @@ class Replica {
   static constexpr int kShadowMatchCycles = 3;
   static constexpr double kShadowTolerance = 0.002;
 
-  Replica(const Regulator& regulator, const Layout& layout, const PeerState& boot_state);
+  Replica(const Regulator& regulator, const PlantConfig& plant, const PeerState& boot_state);
 
   void begin_cycle(const ReplicaInput& input);
   /// Takes `target` if its version is higher. Requires a driving replica.
@@ -85,8 +88,12 @@ class Replica {
   /// Advances the regulator, in shadow while joining. Returns nullopt if it has no measurement or no peer to follow.
   std::optional<RegulatorOutput> regulate(const ReplicaInput& input);
 
-  /// Returns whether this joiner computed the previous cycle in shadow, and matched a peer.
-  [[nodiscard]] bool has_match() const { return joining_->shadow && joining_->shadow->match_count > 0; }
+  /// If this cycle is the first of driving after a rejoin, and the last match needed a peer's measurement, returns the
+  /// result for the previous cycle that matched. Requires that the replica was joining in the previous cycle.
+  [[nodiscard]] std::optional<StepResult> take_recomputation() {
+    return std::exchange(joining_->recomputation, std::nullopt);
+  }
+  [[nodiscard]] const MeasurementCodec& get_codec() const { return codec_; }
   /// The state to publish.
   [[nodiscard]] const PeerState& get_state() const { return state_; }
   /// The setpoint that regulate() uses.
@@ -100,7 +107,7 @@ class Replica {
   void serialize(Archive& archive) {
     archive(silent_cycle_count_, unconfirmed_cycle_count_, unheard_cycle_count_, unshared_cycle_count_,
             is_setpoint_required_, absent_peer_mask_, was_target_heard_, may_lack_setpoint_, is_write_gap_,
-            recent_versions_, version_change_cycle_, cycle_, committed_version_, first_new_version_, witness_run_,
+            recent_versions_, unvoted_cycle_count_, cycle_, committed_version_, first_new_version_, witness_run_,
             state_, *joining_);
   }
 
@@ -141,19 +148,12 @@ class Replica {
   };
 
   /// With previous_measurement, the inputs of the latest shadow computation.
-  struct StepResult {
-    double command;
-    RegulatorState state;
-
-    [[nodiscard]] bool matches_peer(const PeerState& peer) const;
-  };
-
   struct Shadow {
     int match_count = 0;
     Setpoint setpoint;
     RegulatorState initial_state{};
-    /// initial_state is one peer's, not the median.
-    bool follows_one_peer = false;
+    /// The published states whose vote is initial_state. Empty if their next step cannot be recomputed.
+    StaticVector<PeerState, kControllersPerUnit - 1> peers;
     /// The version that the computation before it used.
     std::uint64_t previous_version = 0;
     /// The result of that computation, if there was one.
@@ -161,7 +161,7 @@ class Replica {
 
     template <typename Archive>
     void serialize(Archive& archive) {
-      archive(match_count, setpoint, initial_state, follows_one_peer, previous_version, previous_result);
+      archive(match_count, setpoint, initial_state, peers, previous_version, previous_result);
     }
   };
 
@@ -173,6 +173,8 @@ class Replica {
     /// The first cycle after the latest boot, pause or clock step.
     Cycle resume_cycle = kNoCycle;
     std::optional<Measurement> previous_measurement;
+    /// See take_recomputation(). It is empty between steps.
+    std::optional<StepResult> recomputation;
 
     template <typename Archive>
     void serialize(Archive& archive) {
@@ -188,9 +190,6 @@ class Replica {
   void raise_missed_version(std::uint64_t version) { state_.missed_version = std::max(state_.missed_version, version); }
   void merge_absences(const ReplicaInput& input);
   void update_write_gap(const ReplicaInput& input);
-  /// Returns whether this joiner expects to drive in the next cycle, and so asks no peer to leave sensors out in it.
-  /// Their two commands would tie the vote. Requires a driving replica or a shadow.
-  [[nodiscard]] bool can_withdraw_request(const ReplicaInput& input) const;
   void stop_driving();
   /// Also decides what remains of the silent round if a start has just failed.
   void stop_in_isolation();
@@ -198,12 +197,18 @@ class Replica {
   [[nodiscard]] bool detect_isolation(const ReplicaInput& input);
   void count_unshared_cycles(const ReplicaInput& input);
   void merge_peers(const ReplicaInput& input);
+  /// The vote on the regulator state of a driving replica.
+  void merge_regulator_states(const ReplicaInput& input);
   void update_witness_run(const Witness* witness);
   /// If are_peers_late, input.driving_peers has the projections of input.late_peers, in the same order.
   void follow_peers(const ReplicaInput& input, bool are_peers_late);
   void follow_late_peers(const ReplicaInput& input);
   [[nodiscard]] bool matches_peer(const Shadow& shadow, const Setpoint& setpoint, const ReplicaInput& input,
                                   bool are_peers_late) const;
+  /// Repeats each timely peer's last step, from the states that it voted on and with its measurement. Returns a result
+  /// that is exactly a peer's, if there is one.
+  [[nodiscard]] std::optional<StepResult> recompute_peer_step(const Shadow& shadow, const Setpoint& setpoint,
+                                                              const ReplicaInput& input) const;
   void update_silent_round(const ReplicaInput& input);
   [[nodiscard]] bool has_listened_since(Cycle first_cycle) const;
   /// Returns whether the silent round's witnesses include one of every witness run.
@@ -224,6 +229,8 @@ class Replica {
   int unheard_cycle_count_ = 0;
   /// The cycles in which peers or witnesses showed only lower versions, since one last showed this version.
   int unshared_cycle_count_ = 0;
+  /// Consecutive cycles in which this driver skipped the vote on the regulator state for a joiner.
+  int unvoted_cycle_count_ = 0;
   bool is_setpoint_required_ = false;
   /// The peers that are absent from a target taken in this cycle.
   std::uint8_t absent_peer_mask_ = 0;
@@ -235,8 +242,6 @@ class Replica {
   bool is_write_gap_ = false;
   /// The versions of get_setpoint() at the beginning of the last two cycles, by the cycle's parity.
   std::array<std::uint64_t, 2> recent_versions_{};
-  /// The latest cycle in which recent_versions_ changed.
-  Cycle version_change_cycle_ = kNoCycle;
   Cycle cycle_ = kNoCycle;
   /// The latest version that this controller has seen in force and synced by a quorum.
   std::uint64_t committed_version_;
@@ -244,6 +249,7 @@ class Replica {
   std::uint64_t first_new_version_ = 0;
   WitnessRun witness_run_;
   PeerState state_;
+  MeasurementCodec codec_;
   Regulator regulator_;
   std::unique_ptr<JoiningState> joining_ = std::make_unique<JoiningState>();
 };

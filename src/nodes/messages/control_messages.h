@@ -31,6 +31,8 @@ enum class SetpointOrigin : std::uint8_t {
   kIncompleteStore,  ///< It booted with a store that has lost its content, or that is a new plant's.
 };
 
+inline constexpr unsigned kMeasurementCodeBitCount = 54;
+
 /// A controller's state at the end of the frame's cycle. Joining controllers publish it too.
 /// Its wire form is PeerStateMessage.
 struct PeerState {
@@ -42,15 +44,12 @@ struct PeerState {
   std::uint8_t sample_count = 0;
   /// Bit k: the controller excludes sensor k in its next step.
   std::uint8_t excluded_sensor_mask = 0;
-  /// Bit k: the step had no sample of sensor k, or outvoted it while a peer was absent. A joiner names instead the
-  /// sensors that it misses or leaves out for its peer, and none if it follows no peer.
-  std::uint8_t missing_sensor_mask = 0;
+  /// Bit k: the step outvoted sensor k. It is 0 unless a peer is absent or has no vote of its own.
+  std::uint8_t outvoted_sensor_mask = 0;
   /// See SensorSupervisor::has_own_probation().
   bool has_sensor_probation = false;
-  /// The step had the states of three peers. A joiner counts only driving ones.
-  bool hears_all_peers = false;
-  /// While joining: the controller that is asked to leave out missing_sensor_mask.
-  std::uint8_t reference_index = 0;
+  /// Bit k: the step began from a vote that included the state of driving controller k. 0 if there was no step.
+  std::uint8_t source_mask = 0;
   /// While driving: `target` is synced. While joining: it was committed, that is, in force and synced by a quorum.
   bool is_target_durable = false;
   /// Controllers have driven without a gap since before `target` was assigned. A committed setpoint that they lack is
@@ -66,6 +65,8 @@ struct PeerState {
   /// While joining: the setpoint that the controller last drove with or read from its store.
   Setpoint target;
   double command = 0;
+  /// The step's measurement; see MeasurementCodec. It is sent only while driving.
+  std::uint64_t measurement_code = 0;
   /// The cycle at whose end `regulator` was valid; kNoCycle if the controller has no regulator state.
   Cycle regulator_cycle = kNoCycle;
   RegulatorState regulator{};

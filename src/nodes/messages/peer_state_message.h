@@ -16,23 +16,24 @@ struct PeerStateMessage {
   ControllerState state : 2 = ControllerState::kJoining;
   bool is_target_latest : 1 = false;
   bool is_target_durable : 1 = false;
-  std::uint8_t missing_sensor_mask_low : 4 = 0;
+  std::uint8_t source_mask : kControllersPerUnit = 0;
   SetpointOrigin origin : 2 = SetpointOrigin::kNone;
   bool has_sensor_probation : 1 = false;
   bool has_sensor_vote : 1 = false;
   std::uint8_t sample_count : 4 = 0;
   ControlMode mode : 3 = ControlMode::kVoltage;
-  bool hears_all_peers : 1 = false;
-  std::uint8_t missing_sensor_mask_high : 4 = 0;
+  std::uint8_t mode_padding : 5 = 0;
   std::uint8_t excluded_sensor_mask = 0;
   /// With `has_missed_version`, the result of encode_missed_version(). No peer uses the command of a joiner.
   float command = 0;
   std::uint64_t setpoint_version : 57 = 0;
-  std::uint64_t reference_index : 2 = 0;
+  std::uint64_t version_padding : 2 = 0;
   std::uint64_t has_missed_version : 1 = 0;
   std::uint64_t absent_mask : kControllersPerUnit = 0;
   double setpoint_pu = 0;
-  Cycle regulator_cycle = kNoCycle;
+  /// While joining, regulator_cycle. While driving that is the frame's cycle, and this holds measurement_code, with
+  /// outvoted_sensor_mask in the highest byte.
+  std::uint64_t cycle_or_measurement = 0;
   std::array<float, kRegulatorStateSize> regulator{};
 
   [[nodiscard]] bool is_driving() const { return state == ControllerState::kDriving; }
@@ -43,6 +44,9 @@ struct PeerStateMessage {
   }
 };
 #pragma pack(pop)
+
+inline constexpr unsigned kOutvotedMaskShift = 56;
+static_assert(kMeasurementCodeBitCount <= kOutvotedMaskShift);
 
 template <typename Target, typename Source>
 [[nodiscard]] std::array<Target, kRegulatorStateSize> convert_components(
@@ -72,37 +76,36 @@ template <typename Target, typename Source>
       .state = state.state,
       .is_target_latest = state.is_target_latest,
       .is_target_durable = state.is_target_durable,
-      .missing_sensor_mask_low = static_cast<std::uint8_t>(state.missing_sensor_mask & 0xfU),
+      .source_mask = state.source_mask,
       .origin = state.origin,
       .has_sensor_probation = state.has_sensor_probation,
       .has_sensor_vote = state.has_sensor_vote,
       .sample_count = state.sample_count,
       .mode = state.target.mode,
-      .hears_all_peers = state.hears_all_peers,
-      .missing_sensor_mask_high = static_cast<std::uint8_t>(state.missing_sensor_mask >> 4U),
       .excluded_sensor_mask = state.excluded_sensor_mask,
       .command = has_missed_version ? encode_missed_version(state) : static_cast<float>(state.command),
       .setpoint_version = state.target.version,
-      .reference_index = state.reference_index,
       .has_missed_version = has_missed_version,
       .absent_mask = state.absent_mask,
       .setpoint_pu = state.target.value_pu,
-      .regulator_cycle = state.regulator_cycle,
+      .cycle_or_measurement = state.is_driving() ? state.measurement_code | std::uint64_t{state.outvoted_sensor_mask}
+                                                                                << kOutvotedMaskShift
+                                                 : static_cast<std::uint64_t>(state.regulator_cycle),
       .regulator = convert_components<float>(state.regulator)};
 }
 
-[[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message, std::uint8_t own_mask) {
+/// `cycle` is that of the frame's header.
+[[nodiscard]] inline PeerState decode_peer_state(const PeerStateMessage& message, Cycle cycle, std::uint8_t own_mask) {
+  const std::uint64_t measurement_bits = message.is_driving() ? message.cycle_or_measurement : 0;
   // If the initialiser omitted any element, even of the padding, GCC would clear the whole result first.
   return {.state = message.state,
           .origin = message.origin,
           .has_sensor_vote = message.has_sensor_vote,
           .sample_count = message.sample_count,
           .excluded_sensor_mask = message.excluded_sensor_mask,
-          .missing_sensor_mask =
-              static_cast<std::uint8_t>(message.missing_sensor_mask_high << 4U | message.missing_sensor_mask_low),
+          .outvoted_sensor_mask = static_cast<std::uint8_t>(measurement_bits >> kOutvotedMaskShift),
           .has_sensor_probation = message.has_sensor_probation,
-          .hears_all_peers = message.hears_all_peers,
-          .reference_index = static_cast<std::uint8_t>(message.reference_index),
+          .source_mask = message.source_mask,
           .is_target_durable = message.is_target_durable,
           .is_target_latest = message.is_target_latest,
           .absent_mask = static_cast<std::uint8_t>(message.absent_mask),
@@ -110,7 +113,8 @@ template <typename Target, typename Source>
           .missed_version = decode_missed_version(message),
           .target = {message.setpoint_version, message.setpoint_pu, message.mode, {0, 0, 0, 0, 0, 0, 0}},
           .command = message.has_missed_version != 0 ? 0 : message.command,
-          .regulator_cycle = message.regulator_cycle,
+          .measurement_code = measurement_bits % (std::uint64_t{1} << kMeasurementCodeBitCount),
+          .regulator_cycle = message.is_driving() ? cycle : static_cast<Cycle>(message.cycle_or_measurement),
           .regulator = convert_components<double>(message.regulator)};
 }
 

@@ -19,7 +19,7 @@ nlohmann::json describe_message(const DecodedFrame& frame) {
             {"setpoint", describe_setpoint(command->target)}};
   }
   if (const auto message = decode_message<PeerStateMessage>(frame)) {
-    const PeerState peer = decode_peer_state(*message, 0);
+    const PeerState peer = decode_peer_state(*message, frame.header.cycle, 0);
     return {{"state", get_name(peer.state)},
             {"command", message->has_missed_version != 0 ? nlohmann::json() : nlohmann::json(peer.command)},
             {"integrator", peer.regulator[kIntegratorIndex]},

@@ -11,7 +11,7 @@ namespace {
 std::string trace_unheard_starts(int bridge_count, bool has_old_samples, int cycle_count) {
   const PlantConfig plant =
       parse_scenario("duration_ms = 1\nplant.bridges_per_unit = " + std::to_string(bridge_count)).plant;
-  Replica replica(Regulator(plant.units.front(), 1e-3), plant.layout, {});
+  Replica replica(Regulator(plant.units.front(), 1e-3), plant, {});
   const Measurement measurement{.voltage_pu = 1, .field_current_pu = 1.4, .field_voltage_pu = 1.4};
   const PeerState peer{.origin = has_old_samples ? SetpointOrigin::kStore : SetpointOrigin::kMemory};
   std::string trace;

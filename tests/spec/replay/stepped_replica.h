@@ -25,7 +25,7 @@ class SteppedReplica {
  public:
   /// Has just booted with `version` in its store.
   SteppedReplica(const PlantConfig& plant, std::uint64_t version)
-      : replica_(Regulator(plant, 0), plant.layout, make_joining_peer(version)) {}
+      : replica_(Regulator(plant, 0), plant, make_joining_peer(version)) {}
 
   [[nodiscard]] static Setpoint make_setpoint(std::uint64_t version) { return {.version = version, .value_pu = 1}; }
   [[nodiscard]] static PeerState make_joining_peer(std::uint64_t version,
