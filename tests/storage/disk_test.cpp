@@ -5,13 +5,17 @@
 #include <deque>
 
 #include "core/file.h"
+#include "core/parallel_tasks.h"
 #include "core/random.h"
+#include "core/state_archive.h"
 #include "core/temporary_directory.h"
 #include "executor/inprocess/inprocess_executor.h"
 #include "executor/inprocess/node_instance.h"
+#include "storage/directory_restoration.h"
 #include "storage/disk_error_log.h"
 #include "storage/disk_service.h"
 #include "storage/memory_disk.h"
+#include "storage/node_disk.h"
 #include "tests/executor/support/executor_fixture.h"
 
 namespace peerex {
@@ -356,6 +360,121 @@ TEST_P(EachDisk, MatchesAModelAcrossRandomRequestsAndCrashes) {
   }
   EXPECT_GT(refusal_count, 0);
   EXPECT_LT(refusal_count, 200);
+}
+
+/// A real disk whose requests run on the test's thread, with a model of the files that the node has been confirmed.
+class DiskSnapshot : public testing::Test {
+ protected:
+  void run_random_steps(int step_count) {
+    for (; step_count > 0; --step_count) {
+      step_.true_time_ns += 2 * kMillisecond;
+      for (std::size_t count = storage_.begin_step(step_).size(); count > 0; --count, pending_files_.pop_front())
+        confirmed_files_ = pending_files_.front();
+      std::string data;
+      if (const StorageRequest request = draw_request(random_, data); storage_.submit(request)) {
+        apply_to_model(request, submitted_files_);
+        pending_files_.push_back(submitted_files_);
+      }
+      storage_.end_step();
+      disk_.execute_started_requests();
+    }
+  }
+
+  /// Returns the saved requests and the files, which have not been read yet.
+  std::pair<StateBytes, std::shared_future<SavedFiles>> take_snapshot() {
+    StateBytes requests;
+    StateWriter archive(requests);
+    storage_.save_requests(archive);
+    return {requests, disk_.take_snapshot(contents_)};
+  }
+
+  [[nodiscard]] Files read_saved_files(const SavedFiles& saved_files) const {
+    Files files;
+    for (const SavedFile& file : saved_files) files[file.path] = to_text(read_saved_file(file, *contents_));
+    return files;
+  }
+
+  ExecutorFixture fixture_{nullptr};
+  DiskQueues queues_{fixture_.plant.layout};
+  WriteBackQueue write_back_;
+  NodeDisk disk_{fixture_.environment, kNode, queues_.get_queue(kNode), write_back_,
+                 [](std::size_t task_count, const auto& run_task) { run_parallel_tasks(task_count, 1, run_task); }};
+  NodeStorage storage_{queues_, kNode, 0, kSyncTimeNs, CompletionMode::kNonBlocking};
+  StepRequest step_{kNode};
+  Random random_{1};
+  Files confirmed_files_ = fixture_.read_files(kNode);
+  Files submitted_files_ = confirmed_files_;
+  std::deque<Files> pending_files_;
+  std::shared_ptr<ContentStore> contents_ = std::make_shared<MemoryContentStore>();
+};
+
+TEST_F(DiskSnapshot, HasTheConfirmedFilesWhateverChangesBeforeItIsRead) {
+  for (int round = 0; round < 60; ++round) {
+    run_random_steps(round % 4);
+    const auto [requests, saved_files] = take_snapshot();
+    const Files expected = confirmed_files_;
+    run_random_steps(round % 13);
+    ASSERT_TRUE(read_saved_files(saved_files.get()) == expected) << round;
+  }
+}
+
+TEST_F(DiskSnapshot, WithItsPendingRequestsGivesTheSubmittedFiles) {
+  for (int round = 0; round < 30; ++round) {
+    run_random_steps(7);
+    const auto [requests, saved_files] = take_snapshot();
+    MemoryDisk disk(NodeRole::kController, {});
+    disk.load_files(saved_files.get(), *contents_);
+    NodeStorage storage(disk, kSyncTimeNs);
+    read_state_bytes(requests, [&](StateReader& archive) { storage.load_requests(archive); });
+    EXPECT_EQ(storage.begin_step({kNode, kNever - 1}).size(), pending_files_.size());
+    ASSERT_TRUE(read_saved_files(disk.save_files(*contents_)) == submitted_files_) << round;
+  }
+}
+
+TEST_F(DiskSnapshot, IsReadBeforeAPowerLossDiscardsTheUndoRecords) {
+  run_random_steps(20);
+  const auto [requests, saved_files] = take_snapshot();
+  const Files expected = confirmed_files_;
+  run_random_steps(20);
+  disk_.roll_back(step_.true_time_ns);
+  DataDirectory(fixture_.environment, kNode).replace_content({});
+  EXPECT_TRUE(read_saved_files(saved_files.get()) == expected);
+}
+
+TEST_F(DiskSnapshot, RestoresADirectoryThatWasChangedTornOrLinkedElsewhere) {
+  run_random_steps(30);
+  std::vector<SavedFiles> disks(fixture_.plant.layout.get_node_count());
+  disks[kNode] = take_snapshot().second.get();
+  const Files expected = confirmed_files_;
+  ASSERT_GE(expected.size(), 2U);
+  const Checkpoint checkpoint{.disks = make_saved_disks(disks), .contents = contents_};
+  const auto expect_restoration = [&] {
+    restore_node_directories(fixture_.environment, checkpoint);
+    EXPECT_TRUE(fixture_.read_files(kNode) == expected);
+  };
+  run_random_steps(30);
+  expect_restoration();
+
+  const std::filesystem::path directory = DataDirectory(fixture_.environment, kNode).get_path();
+  const auto& [path, content] = *expected.begin();
+  replace_file(directory / path, std::string(content.size(), '\0'));
+  expect_restoration();
+
+  const TemporaryDirectory outside;
+  replace_file(outside.get_path() / "b", "kept");
+  remove_all(directory / "directory");
+  create_directory_symlink(outside.get_path(), directory / "directory");
+  expect_restoration();
+  EXPECT_EQ(read_file(outside.get_path() / "b"), "kept");
+}
+
+TEST_F(DiskSnapshot, RefusesAPendingRequestOutsideTheNodesDirectory) {
+  std::ignore = storage_.begin_step(step_);
+  ASSERT_TRUE(storage_.submit({.operation = kRemove, .path = "../other"}));
+  MemoryDisk disk(NodeRole::kController, {});
+  NodeStorage storage(disk, kSyncTimeNs);
+  EXPECT_THROW(read_state_bytes(take_snapshot().first, [&](StateReader& archive) { storage.load_requests(archive); }),
+               StateError);
 }
 
 }  // namespace

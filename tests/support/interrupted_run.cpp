@@ -13,13 +13,38 @@
 
 namespace peerex {
 
+void simulate_in_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
+                           const RunOptions& options, HistoryWriter& history) {
+  SimulationOptions simulation = options.simulation;
+  const PlantConfig& plant = scenario.plant;
+  const FlowTable flows = build_flow_table(plant);
+  DiskErrorLog disk_errors(scenario.events);
+  const HostEnvironment environment{plant, flows, run_directory, create_node, get_initial_files, &disk_errors};
+  if (!simulation.checkpoint) create_node_directories(environment);
+  const bool is_lockstep = options.runtime == Runtime::kLockstep;
+  simulation.create_executor = is_lockstep ? make_process_executor(options.transport) : make_inprocess_executor;
+  simulation.assignment = is_lockstep ? assign_processes(plant.layout, options.job_count, true)
+                                      : assign_threads(plant.layout, options.job_count);
+  simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
+  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
+  NetworkMonitor network_monitor(plant, flows, options);
+  simulation.on_start = [&](SimulationControl& control) {
+    network_monitor.start_analysis();
+    network_monitor.apply_bound(control);
+    options.simulation.on_start(control);
+  };
+  std::ignore = simulate(scenario, environment, simulation, history);
+}
+
 InterruptedRun::InterruptedRun(Scenario scenario)
     : scenario_(std::move(scenario)), history_(directory_.get_path(), scenario_.plant.layout) {}
 
-void InterruptedRun::run_until(TimeNs end_ns, const RunOptions& options) {
+void InterruptedRun::run_until(TimeNs end_ns, RunOptions options) {
   std::optional<Checkpoint> saved;
+  options.simulation = interrupt_at_checkpoint(options.simulation, end_ns, contents_, saved);
+  options.simulation.checkpoint = checkpoint_;
   try {
-    run_part(options, interrupt_at_checkpoint(options.simulation, end_ns, contents_, saved));
+    simulate_in_directory(scenario_, get_directory(), options, history_);
   } catch (const SimulationInterrupted&) {
     checkpoint_ = std::make_shared<Checkpoint>(decode_checkpoint(encode_checkpoint(*saved)));
     checkpoint_->contents = contents_;
@@ -28,34 +53,13 @@ void InterruptedRun::run_until(TimeNs end_ns, const RunOptions& options) {
   throw std::logic_error("the run ended before end_ns");
 }
 
-CheckResult InterruptedRun::finish_run(const RunOptions& options) {
-  run_part(options, options.simulation);
+CheckResult InterruptedRun::finish_run(RunOptions options) {
+  options.simulation.checkpoint = checkpoint_;
+  simulate_in_directory(scenario_, get_directory(), options, history_);
   RunInfo info{std::string(get_name(options.runtime)), "plant"};
   info.duration_ns = scenario_.duration_ns;
   history_.finish(std::move(info));
   return check_run(get_directory(), options.job_count);
-}
-
-void InterruptedRun::run_part(const RunOptions& options, SimulationOptions simulation) {
-  const PlantConfig& plant = scenario_.plant;
-  const FlowTable flows = build_flow_table(plant);
-  DiskErrorLog disk_errors(scenario_.events);
-  const HostEnvironment environment{plant, flows, get_directory(), create_node, get_initial_files, &disk_errors};
-  if (!checkpoint_) create_node_directories(environment);
-  const bool is_lockstep = options.runtime == Runtime::kLockstep;
-  simulation.checkpoint = checkpoint_;
-  simulation.create_executor = is_lockstep ? make_process_executor(options.transport) : make_inprocess_executor;
-  simulation.assignment = is_lockstep ? assign_processes(plant.layout, options.job_count, true)
-                                      : assign_threads(plant.layout, options.job_count);
-  simulation.policy = options.policy.value_or(choose_policy(options, simulation.assignment.worker_cpus.size()));
-  if (options.edit_assignment) options.edit_assignment(simulation.assignment);
-  NetworkMonitor network_monitor(plant, flows, options);
-  simulation.on_start = [&, on_start = simulation.on_start](SimulationControl& control) {
-    network_monitor.start_analysis();
-    network_monitor.apply_bound(control);
-    on_start(control);
-  };
-  std::ignore = simulate(scenario_, environment, simulation, history_);
 }
 
 }  // namespace peerex

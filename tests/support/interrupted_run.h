@@ -7,15 +7,19 @@
 
 namespace peerex {
 
+/// Calls simulate() on real files. It uses runtime, transport, job_count, policy, edit_assignment and simulation of
+/// `options`, and neither finishes nor checks the history.
+void simulate_in_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
+                           const RunOptions& options, HistoryWriter& history);
+
 /// Runs a scenario in a temporary directory, in parts. Each part is a new simulation with new nodes, which gets only
 /// the encoded checkpoint of the part before it, and the history.
 class InterruptedRun {
  public:
   explicit InterruptedRun(Scenario scenario);
 
-  /// Both use runtime, transport, job_count, policy, edit_assignment and the callbacks of `options`.
-  void run_until(TimeNs end_ns, const RunOptions& options = {});
-  [[nodiscard]] CheckResult finish_run(const RunOptions& options = {});
+  void run_until(TimeNs end_ns, RunOptions options = {});
+  [[nodiscard]] CheckResult finish_run(RunOptions options = {});
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_.get_path(); }
   /// The next part starts from it.
@@ -24,8 +28,6 @@ class InterruptedRun {
   [[nodiscard]] Scenario& get_scenario() { return scenario_; }
 
  private:
-  void run_part(const RunOptions& options, SimulationOptions simulation);
-
   Scenario scenario_;
   TemporaryDirectory directory_;
   HistoryWriter history_;

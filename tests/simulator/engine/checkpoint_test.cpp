@@ -1,6 +1,7 @@
 // A run that is saved and restored must not differ from an uninterrupted one.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "campaign/schedule.h"
@@ -92,6 +93,21 @@ TEST(RestoredSchedules, HaveTheUninterruptedResult) {
   }
 }
 
+TEST(RestoredMission, HasTheUninterruptedResultWhenSavedInTheDumpAndInTheRediscoveryStorm) {
+  Scenario scenario = load_scenario(PEEREX_SOURCE_DIRECTORY "/scenarios/mission.toml");
+  scenario.duration_ns = 3300 * kMillisecond;
+  std::erase_if(scenario.events, [&](const Event& event) { return event.start_ns >= scenario.duration_ns; });
+  const CheckResult expected = PlantRun(scenario, {.job_count = 2}).get_result();
+  InterruptedRun run(scenario);
+  run.run_until(2400 * kMillisecond, {.job_count = 4});
+  run.run_until(2410 * kMillisecond, {.runtime = Runtime::kLockstep, .job_count = 2});
+  run.run_until(3101 * kMillisecond, {.edit_assignment = use_five_workers});
+  run.run_until(3110 * kMillisecond, {.runtime = Runtime::kLockstep, .job_count = 8});
+  const CheckResult result = run.finish_run();
+  EXPECT_EQ(result.digest, expected.digest);
+  EXPECT_EQ(result.verdict, expected.verdict);
+}
+
 TEST(Checkpoint, SavingChangesNoResult) {
   const Scenario scenario = parse_scenario(kEveryFault);
   const std::string expected = PlantRun(scenario).get_result().digest;
@@ -101,6 +117,24 @@ TEST(Checkpoint, SavingChangesNoResult) {
     options.simulation.on_cycle = [&](SimulationControl& control) { EXPECT_TRUE(control.save_checkpoint(contents)); };
     EXPECT_EQ(PlantRun(scenario, options).get_result().digest, expected);
   }
+}
+
+TEST(Checkpoint, WaitsForTheCrashOfAKilledProcessAndKeepsItDeadInEitherRuntime) {
+  InterruptedRun run(parse_scenario("duration_ms = 100\nplant.unit_count = 1"));
+  RunOptions options{.runtime = Runtime::kLockstep, .simulation = {.callback_interval_cycles = 1}};
+  options.simulation.on_cycle = [&](SimulationControl& control) {
+    if (control.get_time_ns() != 50 * kMillisecond) return;
+    const nlohmann::json process_ids = nlohmann::json::parse(read_file(run.get_directory() / "processes.json"));
+    kill(process_ids.at("u01.c2").get<pid_t>(), SIGKILL);
+  };
+  run.run_until(50 * kMillisecond, options);
+  EXPECT_GT(run.get_checkpoint().time_ns, 50 * kMillisecond);
+  run.run_until(70 * kMillisecond, {.simulation = {.callback_interval_cycles = 1}});
+  const std::string digest = run.finish_run({.runtime = Runtime::kLockstep}).digest;
+  const Scenario replay = load_scenario(run.get_directory() / "replay.toml");
+  ASSERT_EQ(replay.events.size(), 1U);
+  EXPECT_EQ(replay.events.front().duration_ns, kNever);
+  EXPECT_EQ(digest, PlantRun(replay).get_result().digest);
 }
 
 TEST(Checkpoint, IsRefusedWhileNodesAreRemote) {

@@ -1,0 +1,2 @@
+add_executable(checkpoint_benchmark checkpoint_benchmark.cpp)
+target_link_libraries(checkpoint_benchmark PRIVATE peerex_test_support)
