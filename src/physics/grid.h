@@ -97,7 +97,7 @@ class GridSchedule {
     /// The fault's reactance or the source's voltage.
     double value_pu;
     /// The source's voltage when a grid_voltage event started.
-    double ramp_origin_pu = 0;
+    double ramp_origin_pu;
   };
 
   [[nodiscard]] double get_scheduled_voltage_pu(TimeNs time_ns) const;
