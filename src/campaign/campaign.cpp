@@ -5,6 +5,7 @@
 
 #include "batch/job_memory.h"
 #include "campaign/campaign_report.h"
+#include "campaign/restoration.h"
 #include "campaign/run_order.h"
 #include "campaign/shrinker.h"
 #include "core/error.h"
@@ -73,6 +74,8 @@ class Campaign {
     // Most runs end unsettled, and so without a stability test. A generated unhealthy plant may be unstable.
     schedule.tests_initial_stability =
         run_index == definition.first_run_index && (user_plant_ || schedule.is_plant_healthy);
+    schedule.tests_restoration =
+        !options_.create_node && options_.restore_interval > 0 && (run_index + 1) % options_.restore_interval == 0;
     return schedule;
   }
 
@@ -110,6 +113,7 @@ class Campaign {
                              {"--runs", definition.run_count},
                              {"--set", definition.overrides},
                              {"--max-failures", definition.max_failures_per_cause},
+                             {"--restore-interval", options_.restore_interval},
                              {"program", identify_program()},
                              {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
                              {"scenario checksum", compute_checksum_text(scenario_text)}};
@@ -184,8 +188,10 @@ class Campaign {
       std::optional<RunDefect> found;
       IsolatedTasks tasks{.timeout_s = options_.batch.timeout_s, .on_poll = [&] { channel.send_heartbeat(); }};
       tasks.run_task = [&](int, TaskContext& context) {
-        return run_schedule({candidate, schedule.is_within_premise || is_unstable}, options_.create_node,
-                            context.channel);
+        return run_schedule({.scenario = candidate,
+                             .is_within_premise = schedule.is_within_premise || is_unstable,
+                             .tests_restoration = failure.defect.cause == kRestorationCause},
+                            options_.create_node, context.channel);
       };
       tasks.on_result = [&](int, const TaskResult& task_result) {
         // The candidate is untested, so the shrinking counts as interrupted too.

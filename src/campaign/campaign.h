@@ -10,6 +10,9 @@ struct CampaignOptions {
   CampaignDefinition definition;
   /// Replaces the product's nodes, if set.
   NodeFactory create_node;
+  /// Of this many runs, the last is also saved and restored; 0 for none. It is odd, because the parity of a run's index
+  /// decides whether it is within the premise. It has no effect with `create_node`.
+  int restore_interval = 21;
 };
 
 /// Runs and checks the shard's schedules, shrinks the failures, and writes campaign.json, campaign.html and failures/.

@@ -6,6 +6,7 @@
 
 #include "campaign/coverage.h"
 #include "campaign/machine_symptoms.h"
+#include "campaign/restoration.h"
 #include "simulator/runner/memory_run.h"
 
 namespace peerex {
@@ -120,6 +121,11 @@ std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& cr
   }
   if (schedule.tests_initial_stability && outcome.defects.empty())
     add_instability(MemoryRun(make_undisturbed_scenario(schedule.scenario), options).get_result(), outcome.defects);
+  if (schedule.tests_restoration) {
+    ++outcome.counts["totals"]["runs_restored"];
+    if (const auto defect = test_restoration(schedule.scenario, options, result, channel))
+      outcome.defects.push_back(*defect);
+  }
   if (schedule.is_within_premise && schedule.is_plant_healthy && outcome.defects.empty())
     outcome.maxima = get_maxima(result.metrics);
   return nlohmann::json(outcome).dump();

@@ -14,7 +14,7 @@ inline constexpr const char* kHangCause = "hang";
 
 /// Something that must hold and did not.
 struct RunDefect {
-  /// "PROMISE.CLAUSE", "no_verdict", "false_pass", "not_recovered", "bound_exceeded", "crash" or "hang".
+  /// "PROMISE.CLAUSE", "no_verdict", "false_pass", "not_recovered", "bound_exceeded", "restoration", "crash" or "hang".
   std::string cause;
   std::string message;
   /// kNoUnit and kNever if they are unknown.

@@ -17,6 +17,8 @@ struct CampaignSchedule {
   std::set<std::string> features;
   /// run_schedule() also tests the stability of the initial operating point.
   bool tests_initial_stability = false;
+  /// run_schedule() also calls test_restoration().
+  bool tests_restoration = false;
 };
 
 /// A plant that every run of a campaign has unchanged.

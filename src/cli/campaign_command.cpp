@@ -18,16 +18,20 @@ class CampaignCommand : public Subcommand {
                        false, Range{0, 1e9}});
     options.push_back({"--max-failures", &definition_.max_failures_per_cause,
                        "Failures of one cause that are shrunk; further ones are counted", false, Range{1, 10'000}});
+    options.push_back({"--restore-interval", &restore_interval_,
+                       "One run of this many must also give its digest when continued from a checkpoint; 0 for none",
+                       false, Range{0, 1e9}});
   }
 
   int run_command() override {
     definition_.seed = parse_scenario("plant.unit_count = 1", std::array{"seed=" + seed_}).seed;
-    return batch_.report_batch(run_campaign({batch_.get_batch_options(), definition_}));
+    return batch_.report_batch(run_campaign({batch_.get_batch_options(), definition_, {}, restore_interval_}));
   }
 
  private:
   BatchArguments batch_;
   CampaignDefinition definition_;
+  int restore_interval_ = CampaignOptions().restore_interval;
   std::string seed_ = "1";
 };
 

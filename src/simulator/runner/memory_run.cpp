@@ -1,10 +1,13 @@
 #include "simulator/runner/memory_run.h"
 
 #include "checker/checker.h"
+#include "checkpoint/checkpoint_format.h"
 #include "core/error.h"
+#include "core/state_archive.h"
 #include "executor/inprocess/inprocess_executor.h"
 #include "history/checksum.h"
 #include "nodes/factory/factory.h"
+#include "simulator/engine/interruption.h"
 #include "simulator/engine/task_placement.h"
 #include "simulator/runner/network_monitor.h"
 
@@ -23,9 +26,17 @@ void reject_unsupported_scenario(const Scenario& scenario) {
   if (scenario.duration_ns == kNever) throw InputError("duration_ms = inf: a run needs a finite duration");
 }
 
-/// Returns the run's duration.
-TimeNs simulate_plant(const Scenario& scenario, const HostEnvironment& environment, const RunOptions& options,
-                      HistoryWriter& history) {
+/// Adds a new disk for each node to `disks`. Returns the run's duration.
+TimeNs simulate_plant(const Scenario& scenario, const RunOptions& options, DiskErrorLog& disk_errors,
+                      std::deque<MemoryDisk>& disks, HistoryWriter& history) {
+  const PlantConfig& plant = scenario.plant;
+  const FlowTable flows = build_flow_table(plant);
+  HostEnvironment environment{plant, flows, {}, options.create_node ? options.create_node : create_node};
+  for (int node = 0; node < plant.layout.get_node_count(); ++node) {
+    MemoryDisk& disk = disks.emplace_back(plant.layout.get_role(node), get_initial_files(plant, node));
+    disk.replay_errors(disk_errors, node);
+    environment.memory_disks.push_back(&disk);
+  }
   SimulationOptions simulation = options.simulation;
   simulation.assignment = assign_threads(scenario.plant.layout, options.job_count);
   simulation.policy = choose_policy(options, simulation.assignment.worker_cpus.size());
@@ -43,23 +54,75 @@ TimeNs simulate_plant(const Scenario& scenario, const HostEnvironment& environme
   return simulate(scenario, environment, simulation, history).duration_ns;
 }
 
+struct SavedRun {
+  StateBytes checkpoint;
+  std::vector<StateBytes> contents;
+  /// Indexed by StreamId.
+  std::vector<StateBytes> rows;
+};
+
+/// Appends the saved rows to `history`, and returns the checkpoint.
+std::shared_ptr<const Checkpoint> load_saved_run(ByteView bytes, HistoryWriter& history) {
+  SavedRun saved;
+  load_state_bytes(bytes, saved);
+  boost::mp11::mp_for_each<RowTypes>([&]<typename Row>(const Row&) {
+    for (int source = 0; get_stream_id<Row>(source) < saved.rows.size(); ++source) {
+      for (ByteView rows = saved.rows[get_stream_id<Row>(source)]; !rows.empty();
+           rows = rows.subspan(sizeof(Timed<Row>))) {
+        const auto timed = load_value<Timed<Row>>(rows.data());
+        history.append(source, timed.time_ns, timed.row);
+      }
+    }
+  });
+  const auto checkpoint = std::make_shared<Checkpoint>(decode_checkpoint(saved.checkpoint));
+  checkpoint->contents = std::make_shared<MemoryContentStore>();
+  for (const StateBytes& content : saved.contents)
+    checkpoint->contents->add_content(compute_content_id(content), content);
+  return checkpoint;
+}
+
 }  // namespace
 
-MemoryRun::MemoryRun(const Scenario& scenario, const RunOptions& options)
+StateBytes save_memory_run(const Scenario& scenario, const RunOptions& options, TimeNs time_ns) {
+  const Layout& layout = scenario.plant.layout;
+  DiskErrorLog disk_errors(scenario.events);
+  std::deque<MemoryDisk> disks;
+  MemoryHistory history(layout);
+  HistoryWriter writer({}, layout, {.memory = &history});
+  std::optional<Checkpoint> checkpoint;
+  RunOptions interrupting_options = options;
+  interrupting_options.simulation =
+      interrupt_at_checkpoint(options.simulation, time_ns, std::make_shared<MemoryContentStore>(), checkpoint);
+  try {
+    simulate_plant(scenario, interrupting_options, disk_errors, disks, writer);
+    throw StateError("the run has ended without a checkpoint");
+  } catch (const SimulationInterrupted&) {
+    std::ignore = writer.finish_in_memory(options.job_count);
+  }
+  SavedRun saved{encode_checkpoint(checkpoint.value())};
+  for (const auto& [id, size] : checkpoint->list_contents())
+    saved.contents.push_back(checkpoint->contents->read_content(id));
+  for (StreamId stream = 0; stream < layout.get_node_count() * kRowTypeCount; ++stream) {
+    StateBytes& rows = saved.rows.emplace_back();
+    for (const MemoryHistory::Block& block : history.get_blocks(stream)) {
+      const std::size_t size = block.row_count * get_row_size(stream);
+      rows.resize(rows.size() + size);
+      block.read_rows(std::span(rows).last(size));
+    }
+  }
+  return save_state_bytes(saved);
+}
+
+MemoryRun::MemoryRun(const Scenario& scenario, const RunOptions& options, ByteView saved_run)
     : disk_errors_(scenario.events), history_(scenario.plant.layout) {
   reject_unsupported_scenario(scenario);
-  const PlantConfig& plant = scenario.plant;
-  const FlowTable flows = build_flow_table(plant);
-  HostEnvironment environment{plant, flows, {}, options.create_node ? options.create_node : create_node};
-  for (int node = 0; node < plant.layout.get_node_count(); ++node) {
-    MemoryDisk& disk = disks_.emplace_back(plant.layout.get_role(node), get_initial_files(plant, node));
-    disk.replay_errors(disk_errors_, node);
-    environment.memory_disks.push_back(&disk);
-    disks_by_directory_["nodes/" + plant.layout.get_node_name(node)] = &disk;
-  }
-
-  HistoryWriter writer({}, plant.layout, {.memory = &history_});
-  const TimeNs duration_ns = simulate_plant(scenario, environment, options, writer);
+  const Layout& layout = scenario.plant.layout;
+  HistoryWriter writer({}, layout, {.memory = &history_});
+  RunOptions continuing_options = options;
+  if (!saved_run.empty()) continuing_options.simulation.checkpoint = load_saved_run(saved_run, writer);
+  const TimeNs duration_ns = simulate_plant(scenario, continuing_options, disk_errors_, disks_, writer);
+  for (int node = 0; node < layout.get_node_count(); ++node)
+    disks_by_directory_["nodes/" + layout.get_node_name(node)] = &disks_[node];
   stored_run_ = std::make_unique<StoredRun>(scenario, duration_ns, history_, writer.finish_in_memory(options.job_count),
                                             std::bind_front(&MemoryRun::find_node_file, this));
   try {

@@ -16,7 +16,8 @@ class MemoryRun {
   /// Uses job_count, create_node, on_warning and simulation of `options`. With one job it starts no thread, so
   /// on_cycle may fork. The run is checked against scenario.events as they are when the simulation ends.
   /// Throws InputError as validate_memory_run() does.
-  MemoryRun(const Scenario& scenario, const RunOptions& options);
+  /// With `saved_run`, the result of save_memory_run() for this scenario, it continues from there.
+  MemoryRun(const Scenario& scenario, const RunOptions& options, ByteView saved_run = {});
   ~MemoryRun();
 
   [[nodiscard]] const CheckResult& get_result() const { return result_; }
@@ -33,6 +34,9 @@ class MemoryRun {
   std::unique_ptr<StoredRun> stored_run_;
   CheckResult result_;
 };
+
+/// Runs as MemoryRun does until `time_ns`, which is before the end. Returns the checkpoint, its files and the history.
+[[nodiscard]] StateBytes save_memory_run(const Scenario& scenario, const RunOptions& options, TimeNs time_ns);
 
 /// Returns how many of `job_count` threads a MemoryRun of this plant keeps busy.
 [[nodiscard]] int count_run_threads(const Layout& layout, int job_count);
