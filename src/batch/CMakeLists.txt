@@ -1,1 +1,2 @@
-peerex_add_module(batch MODULES core config history checker simulator_runner LIBRARIES nlohmann_json::nlohmann_json)
+peerex_add_module(batch MODULES core config history checker report simulator_runner plugin
+                  LIBRARIES nlohmann_json::nlohmann_json)

@@ -40,13 +40,18 @@ std::string quote_value(const BatchJson& value) {
 
 }  // namespace
 
+std::string_view describe_kind(BatchKind kind) {
+  return kind == BatchKind::kContingency ? "contingency study" : get_name(kind);
+}
+
 Verdict BatchDocument::get_verdict() const {
   return parse_enum<Verdict>(is_complete ? results.value("verdict", "") : "").value_or(Verdict::kNoVerdict);
 }
 
 std::string BatchDocument::describe_scope(std::string_view unit_name) const {
   if (!is_complete)
-    return fmt::format(" Shards are missing or unfinished: the {} has {} {}.", get_name(kind), task_count, unit_name);
+    return fmt::format(" Shards are missing or unfinished: the {} has {} {}.", describe_kind(kind), task_count,
+                       unit_name);
   if (shard.count == 1) return "";
   return fmt::format(" This is only shard {}; peerex merge gives the verdict of all {} {}.", shard.format_text(),
                      task_count, unit_name);
@@ -60,18 +65,22 @@ fs::path get_page_path(const fs::path& directory, BatchKind kind) {
   return directory / fmt::format("{}.html", get_name(kind));
 }
 
-std::string get_scenario_directory_name(BatchKind kind) { return kind == BatchKind::kCampaign ? "failures" : "points"; }
+fs::path get_csv_path(const fs::path& directory, BatchKind kind) {
+  return directory / fmt::format("{}.csv", get_name(kind));
+}
+
+std::string get_scenario_directory_name(BatchKind kind) {
+  return std::array{"failures", "points", "cases"}[static_cast<std::size_t>(kind)];
+}
 
 void write_document(const fs::path& directory, const BatchDocument& document) {
   BatchJson content{{"format_version", get_format_version(document.kind)}, {"verdict", nullptr}};
   content.update(document.results);
   content["verdict"] = get_name(document.get_verdict());
 
-  content["batch"] = {{"definition", document.definition},
-                      {"task_count", document.task_count},
-                      {"shard", document.shard.format_text()},
-                      {"finished_tasks", document.finished_tasks.get_ranges()},
-                      {"is_complete", document.is_complete}};
+  content["batch"] = {{"definition", document.definition},     {"task_count", document.task_count},
+                      {"shard", document.shard.format_text()}, {"finished_tasks", document.finished_tasks.get_ranges()},
+                      {"is_complete", document.is_complete},   {"program_checksums", document.program_checksums}};
   content["throughput"].update({{"job_count", document.job_count}, {"wall_s", document.wall_s}});
   content["checksum"] = compute_checksum(content);
 
@@ -99,6 +108,7 @@ BatchDocument read_document(const fs::path& directory, BatchKind kind) {
                            .task_count = batch.at("task_count"),
                            .shard = Shard::parse_text(batch.at("shard")),
                            .is_complete = batch.at("is_complete"),
+                           .program_checksums = batch.value("program_checksums", std::set<std::string>()),
                            .job_count = content.at("throughput").at("job_count"),
                            .wall_s = content.at("throughput").at("wall_s")};
     for (const BatchJson& range : batch.at("finished_tasks"))
@@ -115,7 +125,7 @@ BatchDocument read_document(const fs::path& directory, BatchKind kind) {
 
 std::string find_definition_difference(const BatchDocument& actual, const BatchDocument& expected) {
   if (actual.kind != expected.kind)
-    return fmt::format("a {} instead of a {}", get_name(actual.kind), get_name(expected.kind));
+    return fmt::format("a {} instead of a {}", describe_kind(actual.kind), describe_kind(expected.kind));
   for (const auto& [name, expected_value] : expected.definition.items()) {
     const BatchJson value = actual.definition.value(name, BatchJson());
     if (format_json_line(value) != format_json_line(expected_value))

@@ -2,19 +2,22 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "batch/shard.h"
 #include "checker/result.h"
 
-// A batch is a campaign or a sweep. Its document, campaign.json or sweep.json, is its report, its checkpoint and the
-// input of a merge. docs/sweeps.md describes the format.
+// A batch is a campaign, a sweep or a contingency study. Its document, such as sweep.json, is its report, its
+// checkpoint and the input of a merge. docs/sweeps.md describes the format.
 
 namespace peerex {
 
 using BatchJson = nlohmann::ordered_json;
 
-enum class BatchKind : std::uint8_t { kCampaign, kSweep };
-constexpr auto get_enum_names(BatchKind) { return make_names("campaign", "sweep"); }
+enum class BatchKind : std::uint8_t { kCampaign, kSweep, kContingency };
+constexpr auto get_enum_names(BatchKind) { return make_names("campaign", "sweep", "contingency"); }
+/// Returns the noun for messages.
+[[nodiscard]] std::string_view describe_kind(BatchKind kind);
 
 struct BatchDocument {
   BatchKind kind = BatchKind::kCampaign;
@@ -25,6 +28,8 @@ struct BatchDocument {
   IndexSet finished_tasks;
   /// Nothing remains to be done for this shard.
   bool is_complete = false;
+  /// Of the programs that have run tasks. Empty for a batch of release 0.3.0 or earlier.
+  std::set<std::string> program_checksums;
   int job_count = 1;
   /// The time of the tasks, over all starts of the batch.
   double wall_s = 0;
@@ -39,6 +44,8 @@ struct BatchDocument {
 
 [[nodiscard]] std::filesystem::path get_document_path(const std::filesystem::path& directory, BatchKind kind);
 [[nodiscard]] std::filesystem::path get_page_path(const std::filesystem::path& directory, BatchKind kind);
+/// Only a contingency study writes this file.
+[[nodiscard]] std::filesystem::path get_csv_path(const std::filesystem::path& directory, BatchKind kind);
 /// The subdirectory for scenario files.
 [[nodiscard]] std::string get_scenario_directory_name(BatchKind kind);
 

@@ -1,11 +1,15 @@
 #include "batch/batch_run.h"
 
 #include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+#include <cmath>
 #include <fstream>
 #include <regex>
 
 #include "batch/job_memory.h"
+#include "batch/run_result.h"
 #include "core/error.h"
+#include "history/run_origin.h"
 #include "simulator/runner/run_directory.h"
 
 namespace peerex {
@@ -33,7 +37,7 @@ BatchDocument read_resumed_document(const fs::path& directory, const BatchDocume
 
 /// Returns whether `path` has the name that its first line gives it. A user's copy has another.
 bool is_written_by_batch(const fs::path& path) {
-  static const std::regex kPointHeading(R"(# Point (\d+) of a sweep:.*)");
+  static const std::regex kPointHeading(R"(# (?:Point|Case) (\d+) of a (?:sweep|contingency study):.*)");
   static const std::regex kFailureHeading(R"(# Run (\d+) of the campaign with seed \d+: (\S+))");
   std::string heading(kMaxHeadingBytes, '\0');
   std::ifstream(path).read(heading.data(), kMaxHeadingBytes);
@@ -76,16 +80,17 @@ BatchRun::BatchRun(BatchOptions options, BatchDocument document)
     throw InputError(
         "output directory {} already holds a {}; choose another, or pass --force to replace it or --resume to continue "
         "it",
-        directory.string(), get_name(kind));
+        directory.string(), describe_kind(kind));
   }
-  const std::array entries{directory / get_scenario_directory_name(kind), get_page_path(directory, kind)};
+  std::vector entries{directory / get_scenario_directory_name(kind), get_page_path(directory, kind)};
+  if (kind == BatchKind::kContingency) entries.push_back(get_csv_path(directory, kind));
   for (const fs::path& entry : entries) {
     if (holds_batch || !exists(entry)) continue;
     throw InputError("output directory {0} holds no {1}, but a {1} would overwrite its entry {2}", directory.string(),
-                     get_name(kind), entry.filename().string());
+                     describe_kind(kind), entry.filename().string());
   }
   // No stored document may name a deleted file, or stand beside the page of another batch.
-  remove(get_page_path(directory, kind));
+  for (const fs::path& report_path : std::span(entries).subspan(1)) remove(report_path);
   write_document(directory, document_);
   remove_scenario_files(entries.front());
   sync_directory(directory / "..");
@@ -98,6 +103,7 @@ IndexSet BatchRun::get_pending_tasks() const {
 void BatchRun::run_tasks(IsolatedTasks& tasks, bool is_timed) {
   if (tasks.task_count == 0) return;
   tasks.job_count = document_.job_count = options_.job_count;
+  document_.program_checksums.insert(get_program_checksum());
   tasks.timeout_s = options_.timeout_s;
   Clock::time_point poll_time = Clock::now();
   Clock::time_point save_time = poll_time + kMinSaveInterval;
@@ -128,6 +134,20 @@ void BatchRun::run_tasks(IsolatedTasks& tasks, bool is_timed) {
 void BatchRun::mark_unfinished(int index) {
   document_.finished_tasks = document_.finished_tasks.subtract_set({index, index});
   document_.is_complete = false;
+}
+
+void BatchRun::repeat_missing_verdicts(std::map<int, BatchJson>& runs) {
+  std::erase_if(runs, [this](const auto& entry) {
+    const auto& [index, run] = entry;
+    if (get_json_verdict(run) != Verdict::kNoVerdict) return false;
+    mark_unfinished(index);
+    remove_scenario_file(get_task_path(index));
+    return true;
+  });
+}
+
+std::string BatchRun::get_task_path(int index) const {
+  return fmt::format("{}/{}.toml", get_scenario_directory_name(document_.kind), index);
 }
 
 void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) {
@@ -165,12 +185,20 @@ void reject_input_in_batch(const fs::path& input_path, const BatchOptions& optio
   for (fs::path path = weakly_canonical(input_path, error); path.has_relative_path(); path = path.parent_path()) {
     if (!equivalent(path, directory, error)) continue;
     throw InputError("{} is inside what a {} writes to output directory {}; choose another --output",
-                     input_path.string(), get_name(kind), options.output_directory.string());
+                     input_path.string(), describe_kind(kind), options.output_directory.string());
   }
 }
 
 std::string get_override_key(const std::string& assignment) {
   return boost::trim_copy(assignment.substr(0, assignment.find('=')));
+}
+
+std::optional<double> parse_number(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double value = 0;
+  const char* const end = text.data() + text.size();
+  const bool is_number = std::from_chars(text.data(), end, value) == std::from_chars_result{end, std::errc()};
+  return is_number && std::isfinite(value) ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace peerex

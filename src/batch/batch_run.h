@@ -16,7 +16,7 @@ struct BatchProgress {
   double work_ratio = 0;
 };
 
-/// The options that campaigns and sweeps share.
+/// The options that all kinds of batch share.
 struct BatchOptions {
   std::filesystem::path output_directory;
   bool replace_existing = false;
@@ -51,6 +51,11 @@ class BatchRun {
   void mark_finished(int first_index, int last_index) { document_.finished_tasks.add_range(first_index, last_index); }
   void mark_finished(int index) { mark_finished(index, index); }
   void mark_unfinished(int index);
+  /// Removes the runs without a verdict from `runs`, which is by task, and marks them unfinished. The machine on which
+  /// they ran, or --timeout-s, may have been the cause.
+  void repeat_missing_verdicts(std::map<int, BatchJson>& runs);
+  /// Returns the path of the scenario file of a point or a case, relative to the output directory.
+  [[nodiscard]] std::string get_task_path(int index) const;
   /// Writes a file below the batch's scenario directory. `path` is relative to the output directory.
   void write_scenario_file(const std::filesystem::path& path, std::string_view text);
   /// Deletes the file once the stored document no longer names it, unless it has been written again by then.
@@ -78,5 +83,8 @@ void reject_input_in_batch(const std::filesystem::path& input_path, const BatchO
 
 /// Returns the key of "section.key=value" without surrounding blanks.
 [[nodiscard]] std::string get_override_key(const std::string& assignment);
+
+/// Returns the finite decimal number that is all of `text`.
+[[nodiscard]] std::optional<double> parse_number(std::string_view text);
 
 }  // namespace peerex

@@ -12,26 +12,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Returns the kinds whose document `directory` has, or may have if it is unreadable.
+std::vector<BatchKind> list_stored_kinds(const fs::path& directory) {
+  std::vector kinds{BatchKind::kCampaign, BatchKind::kSweep, BatchKind::kContingency};
+  std::erase_if(kinds, [&](BatchKind kind) {
+    std::error_code error;
+    return !exists(get_document_path(directory, kind), error) && !error;
+  });
+  return kinds;
+}
+
 /// A job that was lost before its first checkpoint leaves a directory without a document. Its shard is missing.
 bool is_unstarted_shard(const fs::path& directory) {
   std::error_code error;
-  const auto lacks_document = [&](BatchKind kind) {
-    return !exists(get_document_path(directory, kind), error) && !error;
-  };
-  return is_directory(directory, error) && lacks_document(BatchKind::kCampaign) && lacks_document(BatchKind::kSweep);
+  return is_directory(directory, error) && list_stored_kinds(directory).empty();
 }
 
 StoredShard read_shard(const fs::path& directory, const fs::path& output_directory) {
   std::error_code error;
   if (equivalent(directory, output_directory, error))
     throw InputError("{} is also the output directory; choose another --output", directory.string());
-  std::vector<BatchKind> kinds{BatchKind::kCampaign, BatchKind::kSweep};
-  std::erase_if(kinds, [&](BatchKind kind) { return !exists(get_document_path(directory, kind), error); });
-  if (kinds.size() != 1) {
-    throw InputError("{} has {} campaign.json {} sweep.json", directory.string(), kinds.empty() ? "neither" : "both",
-                     kinds.empty() ? "nor" : "and");
-  }
-  return {directory, read_document(directory, kinds.front())};
+  const std::vector<BatchKind> kinds = list_stored_kinds(directory);
+  if (kinds.empty())
+    throw InputError("{} has neither campaign.json nor sweep.json nor contingency.json", directory.string());
+  BatchDocument document = read_document(directory, kinds.front());
+  if (kinds.size() > 1)
+    throw InputError("{} has both {}.json and {}.json", directory.string(), get_name(kinds[0]), get_name(kinds[1]));
+  return {directory, std::move(document)};
 }
 
 /// Returns a shard of the batch that has the most shards, so that messages name the exceptions.
@@ -126,6 +133,7 @@ BatchRun ShardMerge::start_merged_run(
   for (const StoredShard& shard : shards_) {
     for (const fs::path& path : list_files(shard)) validate_file(shard, path);
     merged_options.job_count += shard.document.job_count;
+    merged.program_checksums.insert(shard.document.program_checksums.begin(), shard.document.program_checksums.end());
     merged.wall_s = std::max(merged.wall_s, shard.document.wall_s);
   }
   BatchRun run(merged_options, merged);

@@ -140,6 +140,8 @@ class Campaign {
 
   void add_outcome(int run_index, RunOutcome outcome) {
     CampaignResult addition{.counts = std::move(outcome.counts)};
+    if (!outcome.figures.is_null())
+      addition.first_page.emplace().add_run(fmt::format("run {}", run_index), outcome.figures);
     for (const auto& [name, value] : outcome.maxima) addition.maxima[name] = {value, run_index};
     if (!outcome.defects.empty()) {
       const RunDefect& defect = outcome.defects.front();

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 
+#include "batch/batch_page.h"
 #include "campaign/campaign_result.h"
+#include "checker/checker.h"
 #include "report/html_sections.h"
 #include "report/page_context.h"
 
@@ -13,18 +15,54 @@ namespace {
 
 constexpr std::string_view kMaximaHeading = "Worst of the runs within the premise that did not fail";
 
+/// The words for the parts of the keys in the tables of campaign.json, where they do not read as words.
+constexpr auto kKeyPhrases = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"backward", "step back"},
+    {"forward", "step forward"},
+    {"both", "both directions"},
+    {"in", "inbound"},
+    {"out", "outbound"},
+    {"partial", "from some nodes"},
+    {"empty", "empty disk"},
+    {"kept", "kept disk"},
+    {"old", "old disk"},
+    {"nan", "not a number"},
+    {"dump", "a dump"},
+    {"limiting", "a limiter's action"},
+    {"rejoin", "a rejoin"},
+    {"transient", "a grid transient"},
+    {"beyond_premise", "beyond the premise"},
+    {"within_premise", "within the premise"},
+    {"with_healthy_plant", "with a healthy plant"},
+    {"with_healthy_plant_recovered", "with a healthy plant that recovered"},
+    {"off_setpoint", "off the setpoint"},
+    {"slipped", "slipped a pole"},
+});
+
+/// Returns, for example, "off the setpoint and undecided" for "off_setpoint.undecided".
+std::string describe_key(const std::string& key) {
+  std::vector<std::string> parts;
+  boost::split(parts, key, [](char character) { return character == '.'; });
+  for (std::string& part : parts) {
+    const auto phrase = std::ranges::find(kKeyPhrases, part, [](const auto& entry) { return entry.first; });
+    part = phrase == kKeyPhrases.end() ? boost::replace_all_copy(part, "_", " ") : std::string(phrase->second);
+  }
+  return boost::join(parts, " and ");
+}
+
 /// Lists the entries of a table whose keys start with `prefix`, without the prefix.
 std::string format_counts(const CampaignResult& result, const std::string& table, const std::string& prefix) {
   if (!result.counts.contains(table)) return "";
   std::vector<std::string> entries;
   for (const auto& [key, count] : result.counts.at(table)) {
-    if (key.starts_with(prefix)) entries.push_back(fmt::format("{} {}", key.substr(prefix.size()), count));
+    if (key.starts_with(prefix))
+      entries.push_back(fmt::format("{} {}", describe_key(key.substr(prefix.size())), count));
   }
   return fmt::format("{}", fmt::join(entries, ", "));
 }
 
 PageTable make_event_coverage(const CampaignResult& result) {
-  PageTable table{{"Event", "Count", "Variants"}};
+  PageTable table{{"Event", "Count", "Variants"}, {}, true};
   for (const std::string_view name : get_enum_names(EventType{})) {
     const std::string type(name);
     table.rows.push_back(
@@ -34,7 +72,7 @@ PageTable make_event_coverage(const CampaignResult& result) {
 }
 
 PageTable make_total_coverage(const CampaignResult& result) {
-  PageTable totals{{"Subject", "Counts"}};
+  PageTable totals{{"Subject", "Counts"}, {}, true};
   for (const auto& [title, table, prefix] : {std::tuple{"Faults on", "circumstances", "on_"},
                                              {"Faults during", "circumstances", "during_"},
                                              {"Runs", "totals", "runs_"},
@@ -57,13 +95,36 @@ std::string format_coverage(const CampaignResult& result) {
   return text;
 }
 
+bool has_only_passes(const BatchDocument& document, const CampaignResult& result) {
+  return result.get_count("verdicts", std::string(get_name(Verdict::kPass))) == document.finished_tasks.count_indices();
+}
+
 std::string describe_outcome(const BatchDocument& document, const CampaignResult& result) {
   std::string text = fmt::format(
       "{} of {} runs failed. {} fault injections in {:.1f} s with --jobs {}: {:.0f} fault timings per hour.",
       result.count_failed_runs(), document.finished_tasks.count_indices(),
       result.get_count("totals", "fault_injections"), document.wall_s, document.job_count,
       result.compute_faults_per_hour(document.wall_s));
+  if (!has_only_passes(document, result) && result.counts.contains("verdicts"))
+    text +=
+        fmt::format(" Not every run has passed. The runs' own verdicts: {}.", format_counts(result, "verdicts", ""));
   return text + document.describe_scope("runs");
+}
+
+void add_banner(const BatchDocument& document, const CampaignResult& result, HtmlPage& page) {
+  const Verdict verdict = document.get_verdict();
+  const bool is_qualified = verdict == Verdict::kPass && !has_only_passes(document, result);
+  page.add_banner(is_qualified ? "no failure" : get_name(verdict), describe_outcome(document, result),
+                  get_severity(verdict));
+}
+
+FirstPage add_runs_without_figures(FirstPage first_page, const CampaignResult& result) {
+  const BatchJson figures = describe_run_figures(make_no_verdict_result(""));
+  for (const auto& [cause, count] : result.failure_counts) {
+    for (std::int64_t index = 0; index < count && (cause == kCrashCause || cause == kHangCause); ++index)
+      first_page.add_run("", figures);
+  }
+  return first_page;
 }
 
 void add_failure_section(const CampaignResult& result, HtmlPage& page) {
@@ -95,7 +156,7 @@ std::string format_campaign_summary(const BatchDocument& document, const std::fi
   std::string text = format_coverage(result);
   if (!result.maxima.empty()) text += fmt::format("\n{}\n", kMaximaHeading);
   for (const auto& [name, maximum] : result.maxima)
-    text += fmt::format("  {:<28}{:>9.4g}  run {}\n", name, maximum.value, maximum.run_index);
+    text += fmt::format("  {:>9.4g}  run {:<6} {}\n", maximum.value, maximum.run_index, format_identifier(name));
   for (const auto& [cause, count] : result.failure_counts) {
     text += fmt::format("\n{}: {} of {} runs\n", cause, count, document.finished_tasks.count_indices());
     for (const CampaignFailure& failure : result.failures) {
@@ -113,20 +174,17 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
   const CampaignResult result = CampaignResult::parse_json(document.results);
   const CampaignDefinition& definition = result.definition;
   HtmlPage page("peerex campaign report");
-  page.add_banner(get_name(document.get_verdict()), describe_outcome(document, result),
-                  get_severity(document.get_verdict()));
+  add_banner(document, result, page);
   for (const std::string& gap : gaps) page.add_paragraph(gap);
-  add_origin_line(origin, page);
   page.add_paragraph(
       "Each run has a seeded random schedule of faults. A run fails if it breaches a promise within "
       "the premise or a safety clause beyond it, is found not to recover, or has no verdict. Voltage and its recovery "
       "fail no run whose plant is made unhealthy on purpose, "
       "and a run can end before its recovery can be judged.");
-  if (const std::string verdicts = format_counts(result, "verdicts", ""); !verdicts.empty()) {
-    page.add_paragraph(
-        fmt::format("A run that did not fail has not always passed. The runs' own verdicts: {}. Under Coverage, "
-                    "Machines counts the units by their state and their verdict for voltage.",
-                    verdicts));
+  if (result.first_page) {
+    add_first_page(document, add_runs_without_figures(*result.first_page, result), "run", origin, page);
+  } else {
+    add_origin_line(origin, page);
   }
   add_failure_section(result, page);
 
@@ -140,8 +198,11 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
     page.add_table(maxima);
   }
   page.add_heading("Coverage");
-  page.add_table(make_event_coverage(result));
+  PageTable events = make_event_coverage(result);
+  for (std::vector<TableCell>& row : events.rows) row[0].text = format_identifier(row[0].text);
+  page.add_table(events);
   page.add_table(make_total_coverage(result));
+  page.add_paragraph("Machines counts the units by their final state and their verdict for voltage.");
 
   PageTable settings{{"Option", "Value"},
                      {{{"--seed"}, std::to_string(definition.seed)},

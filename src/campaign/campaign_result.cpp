@@ -29,6 +29,8 @@ std::vector<CampaignFailure> CampaignResult::add_runs(const CampaignResult& othe
       maximum = candidate;
   }
   for (const auto& [cause, count] : other.failure_counts) failure_counts[cause] += count;
+  if (!other.first_page) first_page.reset();
+  if (first_page && other.first_page) first_page->add_runs(*other.first_page);
   if (other.failures.empty()) return {};
 
   std::vector<CampaignFailure> candidates = std::exchange(failures, {});
@@ -80,19 +82,22 @@ BatchJson CampaignResult::format_json(double wall_s) const {
   }
   for (const auto& [name, maximum] : maxima)
     results["maxima_within_premise"][name] = {{"value", maximum.value}, {"run", maximum.run_index}};
+  if (first_page) results["first_page"] = first_page->get_state();
   results["throughput"] = {{"fault_timings_per_hour", compute_faults_per_hour(wall_s)}};
   return results;
 }
 
 CampaignResult CampaignResult::parse_json(const BatchJson& results) {
-  CampaignResult result{.definition = {.run_count = results.at("run_count"),
-                                       .first_run_index = results.at("first_run"),
-                                       .seed = results.at("seed"),
-                                       .overrides = results.at("overrides"),
-                                       .max_failures_per_cause = results.at("max_failures"),
-                                       .scenario_path = results.at("scenario").get<std::string>()},
-                        .failure_counts = results.at("failure_counts"),
-                        .counts = results.at("coverage")};
+  CampaignResult result{
+      .definition = {.run_count = results.at("run_count"),
+                     .first_run_index = results.at("first_run"),
+                     .seed = results.at("seed"),
+                     .overrides = results.at("overrides"),
+                     .max_failures_per_cause = results.at("max_failures"),
+                     .scenario_path = results.at("scenario").get<std::string>()},
+      .failure_counts = results.at("failure_counts"),
+      .counts = results.at("coverage"),
+      .first_page = results.contains("first_page") ? std::optional(FirstPage(results["first_page"])) : std::nullopt};
   for (const BatchJson& failure : results.at("failures")) {
     result.failures.push_back({.run_index = failure.at("run"),
                                .defect = {failure.at("cause"), failure.at("message")},

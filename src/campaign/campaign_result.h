@@ -2,6 +2,7 @@
 
 #include "batch/batch_document.h"
 #include "campaign/run_outcome.h"
+#include "report/first_page.h"
 
 namespace peerex {
 
@@ -46,6 +47,8 @@ struct CampaignResult {
   /// The sums of RunOutcome::counts.
   std::map<std::string, CountTable> counts;
   std::map<std::string, CampaignMaximum> maxima;
+  /// Without the runs that crashed or hung. Absent for a campaign of release 0.3.0 or earlier.
+  std::optional<FirstPage> first_page = FirstPage();
 
   [[nodiscard]] bool has_passed() const { return failure_counts.empty(); }
   [[nodiscard]] std::int64_t count_failed_runs() const;

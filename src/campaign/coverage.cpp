@@ -1,6 +1,6 @@
 #include "campaign/coverage.h"
 
-#include "checker/fault_timeline.h"
+#include "checker/premise.h"
 
 namespace peerex {
 namespace {
@@ -52,11 +52,6 @@ void count_circumstances(const StoredRun& run, std::span<const EventSpan> spans,
                                         counts["during_limiting"] += row.limiter_mask != 0;
                                       });
   }
-}
-
-/// A cold start, in which every node is unhealthy at first, does not count.
-bool has_exceeded_premise(const UnitAssessment& unit) {
-  return !unit.beyond_premise.empty() && (unit.in_service_ns == 0 || unit.beyond_premise.back().start_ns > 0);
 }
 
 }  // namespace

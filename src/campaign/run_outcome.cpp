@@ -2,17 +2,16 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "campaign/coverage.h"
 #include "campaign/machine_symptoms.h"
 #include "campaign/restoration.h"
+#include "report/first_page.h"
 #include "simulator/runner/memory_run.h"
 
 namespace peerex {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDefect, cause, message, unit, time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOutcome, defects, counts, maxima)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunOutcome, defects, counts, maxima, figures)
 
 namespace {
 
@@ -113,7 +112,7 @@ std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& cr
   const MemoryRun run(schedule.scenario, options);
   const CheckResult& result = run.get_result();
 
-  RunOutcome outcome{find_defects(result, schedule)};
+  RunOutcome outcome{.defects = find_defects(result, schedule), .figures = describe_run_figures(result)};
   if (!exceeded_bound.empty()) outcome.defects.push_back({"bound_exceeded", exceeded_bound});
   if (result.verdict != Verdict::kNoVerdict) {
     outcome.counts = measure_coverage(schedule, run.get_stored_run(), result);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "batch/task_process.h"
 #include "campaign/schedule.h"
@@ -31,6 +32,8 @@ struct RunOutcome {
   std::map<std::string, CountTable> counts;
   /// Empty for a schedule beyond the premise.
   std::map<std::string, double> maxima;
+  /// From describe_run_figures(); null if the run crashed or hung.
+  nlohmann::json figures;
 };
 
 /// Returns a run of the plant of `scenario` that ends at its initial operating point.

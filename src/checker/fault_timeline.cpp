@@ -106,13 +106,13 @@ IntervalSet NodeFaults::get_intervals(EventType type) const {
   return intervals;
 }
 
-FaultTimeline::FaultTimeline(const StoredRun& run)
-    : plant_(&run.get_plant()),
+FaultTimeline::FaultTimeline(const PlantConfig& plant, StartMode start, std::vector<EventSpan> spans)
+    : plant_(&plant),
       deadline_ns_(from_us(plant_->timing.deadline_us)),
-      spans_(read_event_spans(run)),
+      spans_(std::move(spans)),
       nodes_(plant_->layout.get_node_count()) {
   for (std::size_t lan = 0; lan < kLanCount; ++lan) devices_[lan].resize(plant_->topology[lan].devices.size());
-  if (run.get_scenario().start == StartMode::kCold) {
+  if (start == StartMode::kCold) {
     equipment_faults_ = {{-kNever, 0}};
     for (NodeFaults& node : nodes_) node.faulted = node.impaired = node.crashed = node.stopped = equipment_faults_;
   }

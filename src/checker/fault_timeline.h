@@ -56,7 +56,10 @@ struct NodeFaults {
 class FaultTimeline {
  public:
   /// `run` outlives the timeline.
-  explicit FaultTimeline(const StoredRun& run);
+  explicit FaultTimeline(const StoredRun& run)
+      : FaultTimeline(run.get_plant(), run.get_scenario().start, read_event_spans(run)) {}
+  /// `plant` and the events of `spans`, which are in start order, outlive the timeline.
+  FaultTimeline(const PlantConfig& plant, StartMode start, std::vector<EventSpan> spans);
 
   [[nodiscard]] const std::vector<EventSpan>& get_spans() const { return spans_; }
   [[nodiscard]] const NodeFaults& get_node(NodeId node) const { return nodes_[node]; }

@@ -2,6 +2,7 @@
 
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
+#include "checker/premise.h"
 #include "config/schedule.h"
 
 namespace peerex {
@@ -112,7 +113,7 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
 
   for (const NodeId node : get_unit_nodes(station.layout, unit))
     unhealthy_.push_back(station.faults.get_node(node).faulted);
-  unable_to_start = find_premise_breaches(unhealthy_) | find_missing_quorum();
+  unable_to_start = find_premise_breaches(station.plant, station.faults, unit, unhealthy_) | find_missing_quorum();
   erasures_ = find_erasures();
 
   // A controller's time to rejoin depends on the sensors' health, so controllers come last.
@@ -121,7 +122,7 @@ UnitEvidence::UnitEvidence(const StationEvidence& station_evidence, UnitId unit_
   }
   for (const ControllerTrace& trace : controllers)
     unhealthy_[trace.node - first_node_] = find_unhealthy_controller(trace);
-  beyond_premise = find_premise_breaches(unhealthy_);
+  beyond_premise = find_premise_breaches(station.plant, station.faults, unit, unhealthy_);
 }
 
 const IntervalSet& UnitEvidence::get_unhealthy(NodeId node) const {
@@ -195,24 +196,6 @@ bool UnitEvidence::is_erased(std::uint64_t version, TimeInterval interval) const
     // Three controllers that do not hear the only copy can start if two of them have stores.
     return copy_count == 0 || (copy_count == 1 && empty_count < 2 && !has_reachable_copy);
   });
-}
-
-IntervalSet UnitEvidence::find_premise_breaches(std::span<const IntervalSet> unhealthy) const {
-  IntervalSet breaches;
-  for (const NodeRole role : {NodeRole::kController, NodeRole::kSensor, NodeRole::kBridge}) {
-    breaches |= find_overlaps(unhealthy.subspan(get_nodes(role).front() - first_node_, get_nodes(role).size()), 2);
-  }
-  for (const NodeId sender : get_unit_nodes(station.layout, unit)) {
-    for (const NodeId receiver : get_unit_nodes(station.layout, unit)) {
-      if (sender == receiver) continue;
-      const IntervalSet outages = station.faults.find_outages(sender, receiver);
-      if (outages.empty()) continue;
-      // Outages begin one deadline before their fault, so the isolation of one node is no breach.
-      const IntervalSet has_unhealthy_end = unhealthy[sender - first_node_] | unhealthy[receiver - first_node_];
-      breaches |= outages - has_unhealthy_end.widen(from_us(station.plant.timing.deadline_us), 0);
-    }
-  }
-  return breaches;
 }
 
 std::vector<IntervalSet> UnitEvidence::find_lost_stores(std::initializer_list<DiskState> disk_states) const {

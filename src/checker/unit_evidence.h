@@ -57,7 +57,6 @@ class UnitEvidence {
   [[nodiscard]] std::vector<IntervalSet> find_lost_stores(std::initializer_list<DiskState> disk_states) const;
 
  private:
-  [[nodiscard]] IntervalSet find_premise_breaches(std::span<const IntervalSet> unhealthy) const;
   [[nodiscard]] IntervalSet find_missing_quorum() const;
   [[nodiscard]] IntervalSet find_erasures() const;
   [[nodiscard]] IntervalSet find_unhealthy_field_node(NodeId node) const;

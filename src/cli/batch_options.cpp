@@ -5,6 +5,7 @@
 
 #include "campaign/campaign_report.h"
 #include "cli/shared_options.h"
+#include "contingency/contingency_report.h"
 #include "core/diagnostic.h"
 #include "report/report.h"
 #include "sweep/sweep_report.h"
@@ -25,8 +26,9 @@ std::string format_time_left(double elapsed_s, double work_ratio) {
 
 }  // namespace
 
-void BatchArguments::add_options(std::vector<Option>& options) {
-  options.push_back({"--output", &options_.output_directory, "Directory for the report and the failures", true});
+void BatchArguments::add_options(std::vector<Option>& options, bool requires_output) {
+  options.push_back(
+      {"--output", &options_.output_directory, "Directory for the report and the failures", requires_output});
   options.push_back({"--force", &options_.replace_existing, "Replace the results that the directory holds"});
   options.push_back(
       {"--resume", &options_.resume_existing, "Continue from the results that the directory holds, if any"});
@@ -64,7 +66,8 @@ void BatchArguments::show_progress(const BatchProgress& progress) {
 }
 
 int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {
-  const auto format_summary = document.kind == BatchKind::kCampaign ? format_campaign_summary : format_sweep_summary;
+  const auto format_summary = std::array{format_campaign_summary, format_sweep_summary,
+                                         format_contingency_summary}[static_cast<std::size_t>(document.kind)];
   fmt::print("{}Report: {}\n", format_summary(document, output_directory),
              get_page_path(output_directory, document.kind).string());
   return get_exit_status(document.get_verdict());

@@ -8,10 +8,10 @@
 
 namespace peerex {
 
-/// The options and the progress display that `campaign` and `sweep` share.
+/// The options and the progress display that `campaign`, `sweep` and `contingency` share.
 class BatchArguments {
  public:
-  void add_options(std::vector<Option>& options);
+  void add_options(std::vector<Option>& options, bool requires_output = true);
   /// The result reports its progress to this object. Throws InputError.
   [[nodiscard]] BatchOptions get_batch_options();
   /// Erases the progress display, prints the summary, and returns the exit status.
@@ -29,7 +29,7 @@ class BatchArguments {
   double next_line_s_ = 0;
 };
 
-/// Prints the summary of a campaign or a sweep, and returns the exit status.
+/// Prints the summary of a batch, and returns the exit status.
 [[nodiscard]] int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory);
 
 }  // namespace peerex

@@ -2,6 +2,7 @@
 
 #include "campaign/campaign.h"
 #include "cli/batch_options.h"
+#include "contingency/contingency.h"
 #include "core/diagnostic.h"
 #include "sweep/sweep.h"
 
@@ -18,8 +19,9 @@ class MergeCommand : public Subcommand {
 
   int run_command() override {
     const ShardMerge merge({directories_.begin(), directories_.end()}, options_.output_directory);
-    const bool is_campaign = merge.get_shards().front().document.kind == BatchKind::kCampaign;
-    const BatchDocument document = (is_campaign ? merge_campaign : merge_sweep)(merge, options_);
+    const auto kind_index = static_cast<std::size_t>(merge.get_shards().front().document.kind);
+    const BatchDocument document =
+        std::array{merge_campaign, merge_sweep, merge_contingency}[kind_index](merge, options_);
     const int status = print_batch_summary(document, options_.output_directory);
     for (const std::string& gap : merge.get_gaps()) print_diagnostic("peerex: {}\n", gap);
     return status;
@@ -30,8 +32,8 @@ class MergeCommand : public Subcommand {
   BatchOptions options_;
 };
 
-const CommandRegistration<MergeCommand> kRegistration("merge",
-                                                      "Join the shards of a campaign or a sweep in one report");
+const CommandRegistration<MergeCommand> kRegistration(
+    "merge", "Join the shards of a campaign, a sweep or a contingency study in one report");
 
 }  // namespace
 }  // namespace peerex

@@ -82,6 +82,8 @@ class HtmlPage {
   /// Collapses the rows from `visible_row_count` on, which are then not printed, under "N more `noun`".
   void add_long_table(PageTable table, std::size_t visible_row_count, std::string_view noun);
   void add_chart(const Chart& chart);
+  /// Unlike the other arguments, `markup` is an SVG element, in which the caller has escaped all text.
+  void add_svg(std::string_view markup) { body_.append(markup).append("\n"); }
   /// The bands are in milliseconds.
   void add_timeline(const std::vector<TimelineRow>& rows, double start_ms, double end_ms);
   /// What is added until end_details() can be collapsed.

@@ -2,10 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
+#include "batch/run_result.h"
 #include "report/html_sections.h"
-#include "sweep/point_result.h"
 
 namespace peerex {
 namespace {
@@ -27,18 +25,14 @@ std::optional<std::size_t> select_x_axis(const std::vector<SweepAxis>& axes) {
   return selected;
 }
 
-/// A point's band reaches halfway to its neighbours.
+/// A point's band is a narrow stripe, because the values beside it have not run.
 void add_verdict_bands(const ChartPoints& points, Chart& chart) {
-  for (std::size_t index = 0; const auto& [x_value, point] : points) {
-    const double start = std::midpoint(chart.x_values[index == 0 ? 0 : index - 1], x_value);
-    const double end = std::midpoint(x_value, chart.x_values[std::min(++index, points.size() - 1)]);
+  double half_width = (chart.x_values.back() - chart.x_values.front()) / 250;
+  for (std::size_t index = 1; index < chart.x_values.size(); ++index)
+    half_width = std::min(half_width, (chart.x_values[index] - chart.x_values[index - 1]) / 4);
+  for (const auto& [x_value, point] : points) {
     const Severity severity = get_severity(get_json_verdict(*point));
-    if (severity == Severity::kNormal) continue;
-    if (!chart.bands.empty() && chart.bands.back().end == start && chart.bands.back().severity == severity) {
-      chart.bands.back().end = end;
-    } else {
-      chart.bands.push_back({start, end, severity});
-    }
+    if (severity != Severity::kNormal) chart.bands.push_back({x_value - half_width, x_value + half_width, severity});
   }
 }
 

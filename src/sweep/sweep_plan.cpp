@@ -2,16 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <charconv>
 #include <cmath>
 
 #include "batch/batch_run.h"
 #include "config/text_input.h"
 #include "core/error.h"
-#include "plugin/library.h"
-#include "simulator/runner/memory_run.h"
 
 namespace peerex {
 namespace {
@@ -149,20 +145,6 @@ void validate_axes(const SweepPlan& plan) {
   }
 }
 
-std::string quote_shell_word(const std::string& word) {
-  const auto is_plain = [](unsigned char character) {
-    return std::isalnum(character) != 0 ||
-           std::string_view("_-+=./:,").find(static_cast<char>(character)) != std::string_view::npos;
-  };
-  return std::ranges::all_of(word, is_plain) ? word : "'" + boost::replace_all_copy(word, "'", R"('\'')") + "'";
-}
-
-std::vector<std::string> list_point_overrides(const SweepPlan& plan, int point) {
-  std::vector<std::string> overrides = plan.overrides;
-  std::ranges::move(plan.list_assignments(point), std::back_inserter(overrides));
-  return overrides;
-}
-
 }  // namespace
 
 int SweepPlan::count_points() const {
@@ -189,13 +171,14 @@ std::vector<std::string> SweepPlan::list_assignments(int point) const {
   return assignments;
 }
 
+ScenarioTask SweepPlan::make_task(int point) const {
+  ScenarioTask task{scenario_path, overrides};
+  std::ranges::move(list_assignments(point), std::back_inserter(task.overrides));
+  return task;
+}
+
 Scenario SweepPlan::load_point(int point, bool loads_plugins) const try {
-  const std::vector<std::string> point_overrides = list_point_overrides(*this, point);
-  Scenario scenario = load_scenario(scenario_path, point_overrides);
-  if (loads_plugins) load_plugins(scenario, point_overrides);
-  record_plugin_checksums(scenario);
-  validate_memory_run(scenario);
-  return scenario;
+  return make_task(point).load_scenario(loads_plugins);
 } catch (const InputError& error) {
   std::string message = error.what();
   const std::vector<std::string> assignments = list_assignments(point);
@@ -204,16 +187,6 @@ Scenario SweepPlan::load_point(int point, bool loads_plugins) const try {
     if (message.starts_with(location)) message.erase(0, location.size());
   }
   throw InputError("at {}: {}", abbreviate_text(fmt::to_string(fmt::join(assignments, ", "))), message);
-}
-
-std::string SweepPlan::format_command(int point, const std::string& digest) const {
-  constexpr std::size_t kDigitCount = 8;
-  std::string command = "peerex run " + quote_shell_word(scenario_path.string());
-  for (const std::string& assignment : list_point_overrides(*this, point))
-    command += " --set " + quote_shell_word(assignment);
-  // The digest keeps the points of different sweeps apart.
-  return fmt::format("{} --output runs/point-{}{}{}", command, point, digest.empty() ? "" : "-",
-                     digest.substr(0, kDigitCount));
 }
 
 BatchJson SweepPlan::format_definition() const {
@@ -235,22 +208,11 @@ SweepPlan make_sweep_plan(const std::filesystem::path& scenario_path, std::vecto
                           std::span<const std::string> variations, const std::string& bisection) {
   if (variations.empty() == bisection.empty())
     throw InputError("a sweep needs either --vary KEY=V1,V2,... or KEY=FIRST:LAST:STEP, or --bisect KEY=LOW:HIGH");
-  if (exists(scenario_path) && !is_regular_file(scenario_path))
-    throw InputError("{} is not a regular file; a sweep reads its scenario once for each point",
-                     scenario_path.string());
-  SweepPlan plan{absolute(scenario_path), std::move(overrides), {}, !bisection.empty()};
+  SweepPlan plan{resolve_scenario_path(scenario_path), std::move(overrides), {}, !bisection.empty()};
   for (const std::string& variation : variations) plan.axes.push_back(parse_variation(variation));
   if (plan.is_bisection) add_bisection_axis(plan, bisection);
   validate_axes(plan);
   return plan;
-}
-
-std::optional<double> parse_number(std::string_view text) {
-  if (text.starts_with('+')) text.remove_prefix(1);
-  double value = 0;
-  const char* const end = text.data() + text.size();
-  const bool is_number = std::from_chars(text.data(), end, value) == std::from_chars_result{end, std::errc()};
-  return is_number && std::isfinite(value) ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace peerex

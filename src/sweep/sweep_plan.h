@@ -1,7 +1,7 @@
 #pragma once
 
-#include "batch/batch_document.h"
-#include "config/scenario.h"
+#include "batch/batch_run.h"
+#include "batch/scenario_task.h"
 
 namespace peerex {
 
@@ -27,11 +27,9 @@ struct SweepPlan {
   [[nodiscard]] std::vector<std::size_t> find_value_indices(int point) const;
   /// Returns "KEY=VALUE" for each axis.
   [[nodiscard]] std::vector<std::string> list_assignments(int point) const;
-  /// Throws InputError, which names the point. With `loads_plugins` the caller must have only one thread; without it,
-  /// the point's plug-ins must be loaded.
+  [[nodiscard]] ScenarioTask make_task(int point) const;
+  /// Like ScenarioTask::load_scenario(), but an InputError names the point.
   [[nodiscard]] Scenario load_point(int point, bool loads_plugins = true) const;
-  /// Returns a shell command that repeats the point as a full run.
-  [[nodiscard]] std::string format_command(int point, const std::string& digest) const;
 
   /// Omits the scenario's path, which can differ between machines.
   [[nodiscard]] BatchJson format_definition() const;
@@ -41,8 +39,5 @@ struct SweepPlan {
 /// `variations` are the arguments of --vary, and `bisection` is that of --bisect or empty. Throws InputError.
 [[nodiscard]] SweepPlan make_sweep_plan(const std::filesystem::path& scenario_path, std::vector<std::string> overrides,
                                         std::span<const std::string> variations, const std::string& bisection);
-
-/// Returns the finite decimal number that is all of `text`.
-[[nodiscard]] std::optional<double> parse_number(std::string_view text);
 
 }  // namespace peerex

@@ -5,11 +5,12 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <set>
 
+#include "batch/batch_page.h"
+#include "batch/run_result.h"
 #include "report/html_sections.h"
 #include "report/page_context.h"
 #include "report/wording.h"
 #include "sweep/margin_charts.h"
-#include "sweep/point_result.h"
 
 namespace peerex {
 namespace {
@@ -20,12 +21,6 @@ constexpr std::size_t kMaxVisibleRowCount = 500;
 
 const BatchJson& get_promise(const BatchJson& point, Promise promise) {
   return point.at("promises").at(std::string(get_name(promise)));
-}
-
-/// Infinite if the promise has no margin.
-double get_margin_pct(const BatchJson& point, Promise promise) {
-  const BatchJson& margin_pct = get_promise(point, promise).at("margin_pct");
-  return margin_pct.is_null() ? HUGE_VAL : margin_pct.get<double>();
 }
 
 std::string format_margin(const BatchJson& point, Promise promise) {
@@ -126,14 +121,8 @@ std::vector<int> select_notable_points(const SweepResult& result) {
 
 std::string format_repeat_commands(const SweepResult& result) {
   std::string text;
-  for (const int point : select_notable_points(result)) {
-    const BatchJson& entry = result.points.at(point);
-    text +=
-        fmt::format("# Point {}: {}, digest {}\n", point, get_name(get_json_verdict(entry)), entry.value("digest", ""));
-    for (const BatchJson& finding : entry.at("findings"))
-      text += "#   " + make_printable(finding.get<std::string>()) + "\n";
-    text += make_printable(entry.value("command", "")) + "\n";
-  }
+  for (const int point : select_notable_points(result))
+    text += format_repeat_command(fmt::format("Point {}", point), result.points.at(point));
   return text;
 }
 
@@ -206,28 +195,18 @@ void add_point_details(const SweepResult& result, HtmlPage& page) {
 }
 
 /// Leaves out the rows between two points with the same verdict if there are many.
-std::string format_text_table(PageTable table, std::size_t verdict_column) {
-  std::vector<std::vector<TableCell>> rows{{table.headings.begin(), table.headings.end()}};
+std::string format_summary_table(const PageTable& table, std::size_t verdict_column) {
+  PageTable summary{table.headings};
   const auto get_verdict = [&](std::size_t index) {
     return index < table.rows.size() ? table.rows[index][verdict_column].text : "";
   };
-  for (std::size_t index = 0; index < table.rows.size() && rows.size() <= kMaxSummaryRowCount; ++index) {
+  for (std::size_t index = 0; index < table.rows.size() && summary.rows.size() < kMaxSummaryRowCount; ++index) {
     const bool is_edge = get_verdict(index - 1) != get_verdict(index) || get_verdict(index + 1) != get_verdict(index);
-    if (table.rows.size() <= kMaxSummaryRowCount || is_edge) rows.push_back(table.rows[index]);
+    if (table.rows.size() <= kMaxSummaryRowCount || is_edge) summary.rows.push_back(table.rows[index]);
   }
-  std::vector<std::size_t> widths(table.headings.size());
-  for (const std::vector<TableCell>& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], row[column].text.size());
-  }
-  std::string text;
-  for (const std::vector<TableCell>& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column)
-      text += fmt::format("{:>{}}{}", make_printable(row[column].text), widths[column],
-                          column + 1 < row.size() ? "  " : "\n");
-  }
-  if (rows.size() > table.rows.size()) return text;
-  return text + fmt::format("The report has the other {} points.\n", table.rows.size() + 1 - rows.size());
+  const std::size_t omitted_count = table.rows.size() - summary.rows.size();
+  return format_text_table(summary, true) +
+         (omitted_count == 0 ? "" : fmt::format("The report has the other {} points.\n", omitted_count));
 }
 
 }  // namespace
@@ -246,21 +225,30 @@ std::string format_sweep_html(const BatchDocument& document, const nlohmann::jso
   if (has_limit) conclusions.front() = describe_outcome(document, result);
   for (const std::string& gap : gaps) page.add_paragraph(gap);
   for (const std::string& line : conclusions) page.add_paragraph(line);
-  add_origin_line(origin, page);
   if (!result.plan.overrides.empty())
     page.add_paragraph(fmt::format("Every point has {}.", fmt::join(result.plan.overrides, ", ")));
+  FirstPage first_page;
+  for (const auto& [point, entry] : result.points) first_page.add_run(fmt::format("point {}", point), entry);
+  add_first_page(document, first_page, "point", origin, page);
 
   page.add_heading("Margins");
   page.add_paragraph(
       "A margin is the share of a promise's limit that the run left unused, in percent. It is negative if the promise "
       "was breached. Where nothing is measured against a limit, it is 100 without a violation and -100 with one. The "
-      "plot ends at -100, and shades the points that do not pass: red for fail and no_verdict, amber for outside and "
-      "undecided.");
+      "plot ends at -100, and a stripe marks each point that does not pass: red for fail and no_verdict, amber for "
+      "outside and "
+      "undecided. No value between two points has run.");
   add_charts(result, page);
   page.add_long_table(make_margin_table(result), kMaxVisibleRowCount, "points");
   page.add_heading("Least margin to each promise");
   page.add_table(make_least_margin_table(result));
   add_point_details(result, page);
+  if (!result.scenario_text.empty()) {
+    add_scenario_sections(
+        parse_scenario(result.scenario_text),
+        fmt::format("These events and the settings are those of point 0, which has {}.", format_assignments(result, 0)),
+        page);
+  }
   add_terms_section(page);
   return page.render_html();
 }
@@ -268,7 +256,7 @@ std::string format_sweep_html(const BatchDocument& document, const nlohmann::jso
 std::string format_sweep_summary(const BatchDocument& document, const std::filesystem::path& /*output_directory*/) {
   const SweepResult result = SweepResult::parse_document(document);
   std::string text = "Margin to each promise, in percent of its limit\n" +
-                     format_text_table(make_margin_table(result), result.plan.axes.size() + 1) + "\n" +
+                     format_summary_table(make_margin_table(result), result.plan.axes.size() + 1) + "\n" +
                      format_repeat_commands(result) + "\n";
   for (const std::string& line : list_conclusions(result)) text += make_printable(line) + "\n";
   return text + fmt::format("{}: {}\n", boost::to_upper_copy(std::string(get_name(document.get_verdict()))),

@@ -1,7 +1,9 @@
 #include "sweep/sweep_result.h"
 
+#include <fmt/core.h>
+
+#include "batch/run_result.h"
 #include "plugin/library.h"
-#include "sweep/point_result.h"
 
 namespace peerex {
 namespace {
@@ -46,7 +48,8 @@ BatchJson& SweepResult::add_point(int point, const BatchJson& result) {
   // `merge` has no such option, and takes it from the command that the shard stored.
   const std::string option = " --allow-plugins";
   const bool allows_plugins = are_all_plugins_allowed || result.value("command", "").ends_with(option);
-  entry["command"] = plan.format_command(point, result.at("digest")) + (allows_plugins ? option : "");
+  entry["command"] = plan.make_task(point).format_command(fmt::format("point-{}", point), result.at("digest")) +
+                     (allows_plugins ? option : "");
   return entry;
 }
 
@@ -66,6 +69,7 @@ BatchJson SweepResult::format_json() const {
   }
   BatchJson results{{"verdict", get_name(worst_verdict)},
                     {"scenario", plan.scenario_path.string()},
+                    {"scenario_text", scenario_text},
                     {"verdict_counts", verdict_counts},
                     {"limit", plan.is_bisection ? describe_limit(plan.axes.front(), verdicts) : nullptr},
                     {"points", BatchJson::array()}};
@@ -74,7 +78,7 @@ BatchJson SweepResult::format_json() const {
 }
 
 SweepResult SweepResult::parse_document(const BatchDocument& document) {
-  SweepResult result{SweepPlan::parse_document(document)};
+  SweepResult result{SweepPlan::parse_document(document), document.results.value("scenario_text", "")};
   for (const BatchJson& entry : document.results.at("points")) result.points[entry.at("point")] = entry;
   return result;
 }

@@ -8,6 +8,8 @@ namespace peerex {
 /// The finished points of a sweep.
 struct SweepResult {
   SweepPlan plan;
+  /// format_scenario() of point 0. Empty for a sweep of release 0.3.0 or earlier.
+  std::string scenario_text;
   /// The elements of `points` in sweep.json.
   std::map<int, BatchJson> points;
 

@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "batch/run_groups.h"
 #include "campaign/schedule.h"
 #include "core/random.h"
 #include "core/temporary_directory.h"
 #include "simulator/runner/memory_run.h"
-#include "sweep/point_groups.h"
 
 namespace peerex {
 namespace {
@@ -37,12 +37,12 @@ class SweepTest : public testing::Test {
     return make_sweep_plan(scenario_path_, {}, variations, bisection);
   }
 
-  [[nodiscard]] std::vector<PointGroup> group_all_points(const std::vector<std::string>& variations) const {
+  [[nodiscard]] std::vector<RunGroup> group_all_points(const std::vector<std::string>& variations) const {
     const SweepPlan plan = make_plan(variations);
-    std::vector<PointOutline> outlines(plan.count_points());
+    std::vector<RunOutline> outlines(plan.count_points());
     for (int point = 0; point < plan.count_points(); ++point)
-      outlines[point] = outline_point(point, plan.load_point(point));
-    return group_points(outlines, 2);
+      outlines[point] = outline_run(point, plan.load_point(point));
+    return group_runs(outlines, 2);
   }
 
   void expect_digests_of_separate_runs(const SweepPlan& plan) const {
@@ -75,10 +75,8 @@ TEST_F(SweepTest, ABisectionsGridResolvesOnePercentOrOneInteger) {
 }
 
 TEST_F(SweepTest, OnlyPointsWithTheSameSettingsShareABeginning) {
-  const std::vector<PointGroup> groups = group_all_points({"seed=1,2", "event.1.at_ms=320,0,310"});
-  const auto has_members = [](auto... members) {
-    return testing::Field(&PointGroup::members, ElementsAre(members...));
-  };
+  const std::vector<RunGroup> groups = group_all_points({"seed=1,2", "event.1.at_ms=320,0,310"});
+  const auto has_members = [](auto... members) { return testing::Field(&RunGroup::members, ElementsAre(members...)); };
   const auto is_member = [](int point, TimeNs time_ms) {
     return testing::FieldsAre(point, time_ms * kMillisecond, testing::_);
   };

@@ -216,6 +216,20 @@ def test_campaign_report_names_its_undecided_runs():
         assert any("undecided" in text for text in page.read_texts("p, tr"))
         [verdict] = read_json("out/campaign.json")["coverage"]["verdicts"]
         assert ["Verdicts", f"{verdict} 1"] in read_rows(page)
+        [banner] = page.read_texts(".banner")
+        assert banner.startswith("NO FAILURE") and f"{verdict} 1" in banner
+        page.wait_for_text("h2", "Checksums")
+        assert not any("_" in text for text in page.read_texts("h2 + .table td, .table + .table td"))
+
+
+def test_sweep_report_has_the_events_and_shades_only_the_values_that_ran():
+    scenario = write_scenario(SHORT_SCENARIO + '\nevent = [{ at_ms = 77, type = "pause", target = "u01.c3" }]')
+    run_peerex("sweep", scenario, "--vary", f"{DELAY_KEY}=1,500,900", "--output", "out", expected_status=1)
+    with open_report("out/sweep.html") as page:
+        assert ["77", "end of run", "pause", "u01.c3"] in [row[:4] for row in read_rows(page)]
+        page.wait_for_text("p", "Coverage: 3 of 3 points")
+        chart = json.loads(page.driver.execute_script("return document.querySelector('figure script').textContent"))
+    assert [(round(band["start"], -1), round(band["end"], -1)) for band in chart["bands"]] == [(500, 500), (900, 900)]
 
 
 def test_commissioning_summary_agrees_with_the_report_of_its_run():

@@ -73,7 +73,7 @@ def test_a_bisection_brackets_the_limit_and_the_page_shows_it():
     with open_console(Path("out/sweep.html").resolve().as_uri()) as page:
         page.wait_for_text("p", conclusion)
         page.wait_for_text("figure .legend", "deadline", "liveness")
-        rows = [row.split("\t") for row in page.read_texts("table")[0].splitlines() if row[:1].isdigit()]
+        rows = [row.split("\t") for row in page.read_texts("figure + .table tbody tr")]
         assert [(float(row[1]), row[2]) for row in rows] == [(key, point["verdict"]) for key, point in points.items()]
         assert all(Path("out", link).exists() for link in page.driver.execute_script(
             "return [...document.querySelectorAll('td a')].map((link) => link.getAttribute('href'))"))

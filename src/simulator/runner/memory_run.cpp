@@ -16,12 +16,15 @@ namespace {
 
 void reject_unsupported_scenario(const Scenario& scenario) {
   if (scenario.plant.station_count > 1) {
-    throw InputError("plant.station_count = {}: sweeps and campaigns run one station; add --set plant.station_count=1",
-                     scenario.plant.station_count);
+    throw InputError(
+        "plant.station_count = {}: sweeps, campaigns and contingency studies run one station; add --set "
+        "plant.station_count=1",
+        scenario.plant.station_count);
   }
   if (!scenario.initial_state.empty()) {
-    throw InputError("initial_state = \"{}\": sweeps and campaigns start from new disks; remove the key",
-                     scenario.initial_state.string());
+    throw InputError(
+        "initial_state = \"{}\": sweeps, campaigns and contingency studies start from new disks; remove the key",
+        scenario.initial_state.string());
   }
   if (scenario.duration_ns == kNever) throw InputError("duration_ms = inf: a run needs a finite duration");
 }

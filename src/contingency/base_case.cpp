@@ -1,0 +1,103 @@
+#include "contingency/base_case.h"
+
+#include <fmt/core.h>
+
+#include "batch/job_memory.h"
+#include "batch/run_result.h"
+#include "config/table_writer.h"
+#include "contingency/case_result.h"
+#include "simulator/runner/memory_run.h"
+
+namespace peerex {
+namespace {
+
+/// The sensors of all units trigger on one disturbance within this time.
+constexpr TimeNs kTriggerSpreadNs = 200 * kMillisecond;
+
+std::optional<TimeInterval> find_dump(const CheckResult& result) {
+  std::vector<RecordOutcome> records = result.records;
+  std::ranges::sort(records, {}, &RecordOutcome::trigger_ns);
+  std::span<const RecordOutcome> largest;
+  for (auto first = records.begin(); first != records.end(); ++first) {
+    const auto last =
+        std::ranges::upper_bound(records, first->trigger_ns + kTriggerSpreadNs, {}, &RecordOutcome::trigger_ns);
+    if (last - first > std::ssize(largest)) largest = {first, last};
+  }
+  if (largest.empty()) return std::nullopt;
+  return TimeInterval{largest.front().trigger_ns,
+                      std::min(std::ranges::max(largest, {}, &RecordOutcome::end_ns).end_ns, result.duration_ns)};
+}
+
+BatchJson describe_base_run(const Scenario& scenario, int job_count, TaskChannel& channel) {
+  RunOptions options{.job_count = job_count};
+  std::vector<std::string> warnings;
+  options.on_warning = [&](const std::string& text) { warnings.push_back(shorten_warning(text)); };
+  options.simulation.on_cycle = [&](SimulationControl&) { channel.send_heartbeat(); };
+  const MemoryRun run(scenario, options);
+  const CheckResult& result = run.get_result();
+  BatchJson description{{"result", describe_case_run(result, scenario.plant.layout)},
+                        {"occurrences", BatchJson::array()}};
+  description["result"]["warnings"] = warnings;
+  for (const auto& [event, interval] : read_event_spans(run.get_stored_run())) {
+    description["occurrences"].push_back(
+        {event - run.get_stored_run().get_scenario().events.data(), interval.start_ns, interval.end_ns});
+  }
+  TimeNs in_service_ns = 0;
+  for (const UnitAssessment& unit : result.units) {
+    if (unit.in_service_ns != kNever) in_service_ns = std::max(in_service_ns, unit.in_service_ns);
+  }
+  description["in_service_ns"] = in_service_ns;
+  if (const std::optional<TimeInterval> dump = find_dump(result)) description["dump"] = {dump->start_ns, dump->end_ns};
+  return description;
+}
+
+BaseCase run_base_scenario(Scenario scenario, const BatchOptions& options) {
+  std::ignore = count_fitting_jobs(estimate_run_bytes(scenario), 1);
+  BatchJson description;
+  IsolatedTasks tasks{.timeout_s = options.timeout_s};
+  tasks.run_task = [&](int, TaskContext& context) {
+    return format_json_line(describe_base_run(scenario, options.job_count, context.channel));
+  };
+  tasks.on_result = [&](int, const TaskResult& result) {
+    if (result.status != TaskStatus::kCompleted)
+      throw std::runtime_error("the run without a failure gave no result: " + result.text);
+    description = BatchJson::parse(result.text);
+  };
+  run_isolated_tasks(tasks);
+
+  BaseCase base{std::move(scenario), description["result"], {}, description["in_service_ns"]};
+  for (const BatchJson& occurrence : description["occurrences"])
+    base.occurrences.push_back({occurrence[0], {occurrence[1], occurrence[2]}});
+  if (description.contains("dump")) base.dump = {description["dump"][0], description["dump"][1]};
+  return base;
+}
+
+}  // namespace
+
+std::vector<EventSpan> BaseCase::list_spans() const {
+  std::vector<EventSpan> spans;
+  spans.reserve(occurrences.size());
+  for (const auto& [event_index, interval] : occurrences) spans.push_back({&scenario.events.at(event_index), interval});
+  return spans;
+}
+
+ScenarioTask set_task_duration(ScenarioTask task, TimeNs duration_ns) {
+  std::erase_if(task.overrides, [](const std::string& text) { return get_override_key(text) == "duration_ms"; });
+  task.overrides.push_back("duration_ms=" + format_toml_time_ms(duration_ns));
+  return task;
+}
+
+BaseCase run_base_case(const ScenarioTask& task, const BatchOptions& options) {
+  BaseCase first = run_base_scenario(task.load_scenario(true), options);
+  if (!first.result[kNeedsLongerRunKey]) return first;
+  const TimeNs full_duration_ns = first.scenario.duration_ns;
+  for (std::optional<TimeNs> duration_ns = full_duration_ns;
+       (duration_ns = extend_duration(*duration_ns, full_duration_ns));) {
+    BaseCase longer = run_base_scenario(set_task_duration(task, *duration_ns).load_scenario(true), options);
+    if (!longer.result[kNeedsLongerRunKey] || get_json_verdict(longer.result) > get_json_verdict(first.result))
+      return longer;
+  }
+  return first;
+}
+
+}  // namespace peerex

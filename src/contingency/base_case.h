@@ -1,0 +1,38 @@
+#pragma once
+
+#include "batch/batch_run.h"
+#include "batch/scenario_task.h"
+#include "checker/fault_timeline.h"
+
+namespace peerex {
+
+/// The scenario's run without an added failure. It shows when to inject, and how long a case must run.
+struct BaseCase {
+  struct Occurrence {
+    std::size_t event_index = 0;
+    TimeInterval interval;
+  };
+
+  /// With the duration that its verdict needed, if one was found.
+  Scenario scenario;
+  /// From describe_case_run(), with `warnings`.
+  BatchJson result;
+  /// The events that started, in start order.
+  std::vector<Occurrence> occurrences;
+  /// When the last unit that entered service did.
+  TimeNs in_service_ns = 0;
+  /// From the trigger to the last outcome of the largest set of records that were triggered together.
+  std::optional<TimeInterval> dump;
+
+  /// They point into `scenario`.
+  [[nodiscard]] std::vector<EventSpan> list_spans() const;
+};
+
+/// Returns `task` with `duration_ns` in place of its own duration.
+[[nodiscard]] ScenarioTask set_task_duration(ScenarioTask task, TimeNs duration_ns);
+
+/// Runs `task` in a worker process, again and longer while its verdict needs that.
+/// Throws InputError for an invalid scenario, and std::runtime_error if the run crashes or hangs.
+[[nodiscard]] BaseCase run_base_case(const ScenarioTask& task, const BatchOptions& options);
+
+}  // namespace peerex

@@ -1,0 +1,97 @@
+#include "contingency/failure_list.h"
+
+#include <fmt/core.h>
+
+#include "config/failure_groups.h"
+#include "config/table_writer.h"
+
+namespace peerex {
+namespace {
+
+using enum EventType;
+
+class FailureList {
+ public:
+  explicit FailureList(const PlantConfig& plant) : plant_(plant) {}
+
+  void add_node_failures(NodeRole role, EventType type, Direction direction = Direction::kBoth) {
+    std::string role_name(get_name(role));
+    role_name[0] = static_cast<char>(std::toupper(role_name[0]));
+    const char* const participle = type == kCrash ? "crashed" : type == kPause ? "paused" : "cut off";
+    for (NodeId node = 0; node < plant_.layout.get_node_count(); ++node) {
+      if (plant_.layout.get_role(node) == role)
+        add_failure({.type = type, .target = node, .direction = direction}, role_name + " " + participle);
+    }
+  }
+
+  void add_link_failures(Direction direction) {
+    for (const LanId lan : {0, 1}) {
+      const std::vector<Device>& devices = plant_.topology[lan].devices;
+      for (DeviceId device = 0; device < devices.size(); ++device) {
+        if (devices[device].parent != kNoDevice)
+          add_failure({.type = kLinkDown, .target = device, .lan = lan, .direction = direction}, "Link down");
+      }
+    }
+  }
+
+  void add_switch_failures() {
+    for (const LanId lan : {0, 1}) {
+      for (DeviceId device = plant_.layout.get_node_count(); device < plant_.topology[lan].devices.size(); ++device)
+        add_failure({.type = kSwitchReboot, .target = device, .lan = lan}, "Switch rebooted");
+    }
+  }
+
+  void add_group_failures() {
+    for (const FailureGroup& group : plant_.failure_groups) {
+      Failure& failure = failures_.emplace_back(
+          Failure{.type = std::string(kGroupFailureType), .target = group.name, .kind = "Failure group"});
+      for (const FailureGroup::Member& member : group.members)
+        failure.events.push_back(
+            {.type = get_failure_type(member, plant_.layout), .target = member.device, .lan = member.lan});
+    }
+  }
+
+  [[nodiscard]] std::vector<Failure> take_failures() { return std::move(failures_); }
+
+ private:
+  void add_failure(const Event& event, const std::string& kind) {
+    failures_.push_back({std::string(get_name(event.type)),
+                         get_target_name(event, plant_),
+                         event.direction,
+                         event.direction == Direction::kBoth ? kind : kind + " in one direction",
+                         {event}});
+  }
+
+  const PlantConfig& plant_;
+  std::vector<Failure> failures_;
+};
+
+}  // namespace
+
+std::string Failure::format_override(TimeNs start_ns, TimeNs duration_ns) const {
+  return fmt::format(R"(event.add={{at_ms={},type="{}",target={},{}duration_ms={}}})", format_toml_time_ms(start_ns),
+                     type, format_toml_string(target),
+                     direction == Direction::kBoth ? "" : fmt::format(R"(direction="{}",)", get_name(direction)),
+                     format_toml_time_ms(duration_ns));
+}
+
+std::vector<Failure> list_failures(const PlantConfig& plant, bool is_extended) {
+  using enum NodeRole;
+  const std::vector<NodeRole> roles =
+      is_extended ? std::vector{kController, kSensor, kBridge, kGateway, kArchive} : std::vector{kController};
+  FailureList list(plant);
+  for (const NodeRole role : roles) {
+    for (const EventType type : {kCrash, kPause, kIsolate}) list.add_node_failures(role, type);
+  }
+  list.add_link_failures(Direction::kBoth);
+  list.add_switch_failures();
+  list.add_group_failures();
+  if (!is_extended) return list.take_failures();
+  for (const Direction direction : {Direction::kIn, Direction::kOut}) {
+    for (const NodeRole role : roles) list.add_node_failures(role, kIsolate, direction);
+    list.add_link_failures(direction);
+  }
+  return list.take_failures();
+}
+
+}  // namespace peerex

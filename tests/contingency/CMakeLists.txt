@@ -1,0 +1,1 @@
+peerex_add_tests(contingency peerex_contingency)
