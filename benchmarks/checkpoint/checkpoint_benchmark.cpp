@@ -2,11 +2,15 @@
 //
 //   checkpoint_benchmark scenarios/mission.toml lockstep|inprocess JOB_COUNT TIME_MS...
 #include <fmt/core.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <climits>
 #include <ranges>
 
 #include "checkpoint/checkpoint_directory.h"
+#include "core/shared_value.h"
 #include "simulator/engine/interruption.h"
 #include "tests/support/interrupted_run.h"
 
@@ -87,6 +91,28 @@ double measure_restore_ms(const Scenario& scenario, RunOptions options, TimeNs t
   throw std::runtime_error("the scenario ends too soon after the checkpoint");
 }
 
+/// Returns the result of `measure` in a child process, so that no measurement inherits the memory of another.
+double run_in_child(const std::function<double()>& measure) {
+  const auto result = make_process_shared<double>();
+  std::fflush(stdout);
+  if (check_system_call(fork(), "fork") == 0) {
+    *result = measure();
+    std::fflush(stdout);
+    _exit(0);
+  }
+  int status = 0;
+  if (wait(&status) < 0 || status != 0) throw std::runtime_error("a measurement has failed");
+  return *result;
+}
+
+/// Returns the user and system time of all ended descendants.
+double get_children_cpu_s() {
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
 void run_benchmark(std::span<char*> arguments) {
   const Scenario scenario = load_scenario(arguments[0]);
   const TemporaryDirectory run_directory;
@@ -99,16 +125,24 @@ void run_benchmark(std::span<char*> arguments) {
                                 {.max_count = times_ns.size(),
                                  .job_count = options.job_count,
                                  .on_warning = [](const std::string& line) { fmt::print(stderr, "{}", line); }});
-  save_checkpoints(scenario, options, times_ns, directory);
+  run_in_child([&] {
+    save_checkpoints(scenario, options, times_ns, directory);
+    return 0;
+  });
 
-  fmt::print("{:>8} {:>20} {:>24}\n", "time_ms", "restore_in_place_ms", "restore_new_directory_ms");
+  fmt::print("{:>8} {:>20} {:>6} {:>24} {:>6}\n", "time_ms", "restore_in_place_ms", "cpu_s", "restore_new_directory_ms",
+             "cpu_s");
   for (const TimeNs time_ns : std::views::reverse(times_ns)) {
-    const double in_place_ms = measure_restore_ms(scenario, options, time_ns, directory);
     const TemporaryDirectory new_directory;
-    RunOptions new_options = options;
-    new_options.output_directory = new_directory.get_path();
-    fmt::print("{:8.0f} {:20.0f} {:24.0f}\n", to_ms(time_ns), in_place_ms,
-               measure_restore_ms(scenario, new_options, time_ns, directory));
+    std::string row = fmt::format("{:8.0f}", to_ms(time_ns));
+    for (const TemporaryDirectory* target : {&run_directory, &new_directory}) {
+      options.output_directory = target->get_path();
+      const double start_cpu_s = get_children_cpu_s();
+      const double restore_ms = run_in_child([&] { return measure_restore_ms(scenario, options, time_ns, directory); });
+      row += fmt::format(" {:{}.0f} {:6.1f}", restore_ms, target == &run_directory ? 20 : 24,
+                         get_children_cpu_s() - start_cpu_s);
+    }
+    fmt::print("{}\n", row);
   }
 }
 
