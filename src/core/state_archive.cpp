@@ -1,8 +1,21 @@
 #include "core/state_archive.h"
 
+#include "core/page_advice.h"
+
 namespace peerex {
 
+void reserve_state_bytes(StateBytes& bytes, std::size_t size) {
+  if (size <= bytes.capacity()) return;
+  // An archive has 60 MB in a dump. Untouched capacity costs nothing, unlike page faults and copies.
+  constexpr std::size_t kMinLargeBytes = 2 << 20;
+  constexpr std::size_t kMaxSpareBytes = 128 << 20;
+  if (size < kMinLargeBytes) return bytes.reserve(std::max(size, 2 * bytes.capacity()));
+  bytes.reserve(size + std::min(8 * size, kMaxSpareBytes));
+  advise_pages({bytes.data(), bytes.capacity()}, MADV_HUGEPAGE);
+}
+
 void StateWriter::transfer_bytes(const void* data, std::size_t size) {
+  reserve_state_bytes(bytes_, bytes_.size() + size);
   const auto* const first = static_cast<const std::byte*>(data);
   bytes_.insert(bytes_.end(), first, first + size);
 }

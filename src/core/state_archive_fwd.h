@@ -13,6 +13,9 @@ class StateReader;
 
 using StateBytes = std::vector<std::byte>;
 
+/// As bytes.reserve(size), with amortised growth, and with huge pages for a large size.
+void reserve_state_bytes(StateBytes& bytes, std::size_t size);
+
 /// Saved state is truncated, out of range, or belongs to objects that were constructed differently.
 class StateError : public std::runtime_error {
  public:

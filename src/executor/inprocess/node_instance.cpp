@@ -40,7 +40,7 @@ NodeInstance::NodeInstance(const HostEnvironment& environment, NodeId node, Byte
 
 StateBytes NodeInstance::save_state() {
   StateBytes state;
-  state.reserve(state_size_);
+  reserve_state_bytes(state, state_size_);
   StateWriter archive(state);
   archive(incarnation_);
   storage_.save_requests(archive);

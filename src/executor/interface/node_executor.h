@@ -47,6 +47,9 @@ struct HostEnvironment {
   bool populates_record_queues = false;
   /// Optional.
   WriteHook before_writes{};
+  /// Private memory that no node's process reads. The fork servers discard it, because each fork would copy its page
+  /// tables (journal/checkpoints.md).
+  std::vector<ByteView> launcher_memory{};
 };
 
 /// The effect of the active disk_fault events on the storage requests of a step.
@@ -113,7 +116,7 @@ class NodeExecutor {
   /// Follows save_node() for every node, and sets checkpoint.disks. Returns false if a failure of the host's disk is
   /// not yet an event.
   [[nodiscard]] virtual bool save_disks(Checkpoint& /*checkpoint*/) { return false; }
-  /// These two, in this order, take the place of each node's first start_node(). They throw StateError.
+  /// These two take the place of each node's first start_node(), and may run concurrently. They throw StateError.
   virtual void load_disks(const Checkpoint& /*checkpoint*/) { throw StateError("these nodes cannot be restored"); }
   virtual void load_node(NodeId /*node*/, ByteView /*state*/) { throw StateError("these nodes cannot be restored"); }
 

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "core/bytes.h"
+
 namespace peerex {
 
 struct ChildDescription {
@@ -27,6 +29,8 @@ struct SupervisorOptions {
   /// The child's main function. It sees the caller's memory and open files as they were when the supervisor was
   /// constructed, and may start threads. If it returns or throws, the child has failed.
   std::function<void(std::size_t child_index, std::uint64_t argument)> run_child;
+  /// Private memory of the caller that no child reads. The fork servers discard their copy.
+  std::vector<ByteView> unused_memory{};
 };
 
 enum class ChildState : std::uint8_t {

@@ -19,6 +19,7 @@
 #include "core/error.h"
 #include "core/error_description.h"
 #include "core/file.h"
+#include "core/page_advice.h"
 #include "core/parent_link.h"
 #include "plugin/guarded_call.h"
 
@@ -43,6 +44,7 @@ class ForkServer {
   ForkServer(const SupervisorOptions& options, ChildStatus* statuses, int socket)
       : options_(options), statuses_(statuses), socket_(socket) {
     set_process_name("forks");
+    for (const ByteView bytes : options.unused_memory) advise_pages(bytes, MADV_DONTNEED);
     // Only the launcher handles the terminal's signals; Ctrl-C is not a fault of the nodes.
     setpgid(0, 0);
     for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) std::signal(signal, SIG_DFL);

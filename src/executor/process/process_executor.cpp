@@ -231,7 +231,8 @@ class ProcessExecutor final : public NodeExecutor {
 
   SupervisorOptions get_supervisor_options(const WorkerAssignment& assignment) {
     SupervisorOptions options{.process_table_path = environment_.run_directory / "processes.json",
-                              .run_child = std::bind_front(&ProcessExecutor::run_node, this)};
+                              .run_child = std::bind_front(&ProcessExecutor::run_node, this),
+                              .unused_memory = environment_.launcher_memory};
     for (const int worker_index : assignment.node_workers) {
       options.children.push_back(
           {environment_.plant.layout.get_node_name(options.children.size()), assignment.worker_cpus[worker_index]});

@@ -30,7 +30,7 @@ bool write_chunk(Chunk& chunk, ByteView& remaining) {
 
 /// Returns whether the chunk is the last.
 bool append_chunk(const Chunk& chunk, StateBytes& state) {
-  state.reserve(chunk.state_size);
+  reserve_state_bytes(state, chunk.state_size);
   state.insert(state.end(), chunk.bytes.begin(),
                chunk.bytes.begin() + std::min(chunk.state_size - state.size(), kChunkBytes));
   return state.size() == chunk.state_size;

@@ -23,6 +23,13 @@ void move_elements(std::vector<Value>& source, std::vector<Value>& destination) 
   source.clear();
 }
 
+HostEnvironment add_launcher_memory(HostEnvironment environment, const SimulationOptions& options) {
+  if (options.checkpoint) {
+    for (const auto& [name, section] : options.checkpoint->sections) environment.launcher_memory.emplace_back(section);
+  }
+  return environment;
+}
+
 /// With several workers, the nodes boot while the rest of the simulation is constructed. Nothing else may call
 /// `executor` until the future is ready.
 std::future<void> start_nodes(NodeExecutor& executor, const Scenario& scenario, std::size_t worker_count) {
@@ -56,7 +63,8 @@ class Simulation : SimulationControl {
   Simulation(const Scenario& scenario, const HostEnvironment& environment, const SimulationOptions& options,
              HistoryWriter& history)
       : options_(options),
-        executor_(options.create_executor(environment, options.assignment)),
+        environment_(add_launcher_memory(environment, options)),
+        executor_(options.create_executor(environment_, options.assignment)),
         nodes_started_(options.checkpoint ? std::future<void>()
                                           : start_nodes(*executor_, scenario, options.assignment.worker_cpus.size())),
         replay_log_(environment.run_directory, scenario, history.is_recoverable()),
@@ -245,6 +253,7 @@ class Simulation : SimulationControl {
   }
 
   const SimulationOptions& options_;
+  HostEnvironment environment_;
   std::unique_ptr<NodeExecutor> executor_;
   std::future<void> nodes_started_;
   ReplayLog replay_log_;

@@ -133,9 +133,11 @@ void SimulationState::load_checkpoint(const Checkpoint& checkpoint, int job_coun
   read_section(checkpoint, "simulation", [&](StateReader& archive) { transfer_simulation(archive); });
   read_section(checkpoint, "network", [&](StateReader& archive) { transfer_network(archive, packets_); });
   read_section(checkpoint, "physics", [&](StateReader& archive) { archive(plant.physics); });
-  parts_.executor.load_disks(checkpoint);
   const std::vector<std::span<const SimulatedNode>> batches = list_node_batches();
-  run_parallel_tasks(batches.size(), job_count, [&](std::size_t index) { load_nodes(checkpoint, batches[index]); });
+  // The disks mostly wait for syncs, so they get a further thread.
+  run_parallel_tasks(batches.size() + 1, job_count > 1 ? job_count + 1 : 1, [&](std::size_t index) {
+    index == 0 ? parts_.executor.load_disks(checkpoint) : load_nodes(checkpoint, batches[index - 1]);
+  });
 }
 
 }  // namespace peerex
