@@ -1,57 +1,91 @@
 #pragma once
 
+#include <array>
+
 #include "control/characteristics.h"
+#include "core/time.h"
 
 namespace peerex {
 
-/// Estimates the terminal voltage from the rotor's fluxes, which it integrates from the field voltage, the field
-/// current and the stator current. Unlike VoltageEstimator, it holds in transients and beside faulty bridges, but it
-/// needs the preceding cycles.
+/// The true terminal voltage is within uncertainty_pu of voltage_pu.
+struct VoltageEstimate {
+  double voltage_pu = 0;
+  double uncertainty_pu = HUGE_VAL;
+};
+
+/// Estimates the terminal voltage from the field voltage, the field current and the stator current, none of which
+/// depends on the gain of a voltage transformer. It is an extended Kalman filter of the rotor's fluxes, so a start, a
+/// gap in the samples, noise and parameter_spread all have one effect: a larger uncertainty.
 class FluxObserver {
  public:
-  FluxObserver(const GeneratorConfig& generator, double cycle_s);
+  /// Below this voltage, the powers are too small to give the stator current.
+  static constexpr double kMinVoltagePu = 0.05;
 
-  /// Call it once in each cycle. A gain error that the voltage shares with the powers affects only the initial state.
-  void update(const Measurement& measurement);
-  /// Call it after update() with the range of the sensors' voltages if all agree. At a large rotor angle, the field
-  /// current reveals little of the estimate's error.
-  void compare_voltage(double min_voltage_pu, double max_voltage_pu);
-  /// Makes the next update() start from a steady state.
-  void reset() { voltage_pu_ = NAN; }
+  FluxObserver(const GeneratorConfig& generator, double noise_rms_pu, double cycle_s);
 
-  /// NaN while the stator current is unknown.
-  [[nodiscard]] double get_voltage_pu() const { return voltage_pu_; }
-  [[nodiscard]] double get_uncertainty_pu() const { return uncertainty_pu_; }
-  /// Returns whether `voltage_pu` is much nearer to the estimate than `other_pu`, even allowing for its uncertainty.
-  [[nodiscard]] bool is_better_voltage(double voltage_pu, double other_pu) const;
+  /// Call it once for each sample. `current_pu` is the stator current relative to the terminal voltage, or NaN if it is
+  /// unknown. The voltage of `measurement` is only a guess for a start and a scale for the noise, and its powers are
+  /// ignored.
+  VoltageEstimate update(const Measurement& measurement, std::complex<double> current_pu, Cycle missed_cycle_count);
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(field_flux_pu_, direct_damper_flux_pu_, quadrature_flux_pu_, quadrature_damper_flux_pu_, voltage_pu_,
-            residual_pu_, voltage_residual_pu_, spread_error_pu_, uncertainty_pu_, was_breaker_closed_);
+    archive(fluxes_, last_steps_, covariance_, current_pu_, was_breaker_closed_, is_tracking_);
   }
 
  private:
-  /// The trapezoidal rule keeps a time constant below the cycle time stable.
-  [[nodiscard]] double get_gain(double time_constant_s) const { return cycle_s_ / (time_constant_s + cycle_s_ / 2); }
-  /// Assumes a steady state. `current_pu` is relative to the terminal voltage.
-  void initialise_fluxes(double voltage_pu, std::complex<double> current_pu, double field_current_pu);
-  /// Sets voltage_pu_ for rated speed, and then advances the fluxes by one cycle.
-  void advance_fluxes(const Measurement& measurement, std::complex<double> current_pu);
-
+  static constexpr std::size_t kFluxCount = 4;
   /// E'q, psi_kd, GENROU's E'd, and psi_kq, which in GENSAL is E''d.
-  double field_flux_pu_ = 0, direct_damper_flux_pu_ = 0, quadrature_flux_pu_ = 0, quadrature_damper_flux_pu_ = 0;
-  double voltage_pu_ = NAN;
-  /// The measured field current minus the model's, low-pass filtered, and the same for the voltage.
-  double residual_pu_ = 0, voltage_residual_pu_ = 0;
-  /// The error of E'q if the true tdo_p is at the limit of parameter_spread.
-  double spread_error_pu_ = 0;
-  /// The decaying peak of these three.
-  double uncertainty_pu_ = 0;
+  using Vector = std::array<double, kFluxCount>;
+  using Matrix = std::array<Vector, kFluxCount>;
+
+  /// The machine's equations at one state.
+  struct Response {
+    /// Each flux's derivative times its time constant.
+    Vector drives;
+    double field_current_pu;
+    /// At rated speed.
+    double voltage_pu;
+  };
+
+  /// The response at fluxes_, with its derivatives by the fluxes.
+  struct Linearisation {
+    /// The change of the fluxes in one cycle.
+    Vector steps;
+    double field_current_pu;
+    double voltage_pu;
+    Matrix step_gradients;
+    Vector field_current_gradient;
+    Vector voltage_gradient;
+  };
+
+  [[nodiscard]] Response compute_response(const Vector& fluxes, double field_voltage_pu) const;
+  [[nodiscard]] Linearisation linearise(double field_voltage_pu) const;
+  /// Corrects the fluxes by the field current, and advances them by a cycle. The uncertainty of the result is not
+  /// finite if that current contradicts them.
+  VoltageEstimate filter_sample(const Measurement& measurement, bool has_current);
+  void predict_fluxes(const Linearisation& model, const Vector& correction);
+  /// Guesses a steady state, with a variance that grows with the signs of a transient.
+  void restart(const Measurement& measurement);
+  /// Adds the error of `cycle_count` cycles with unknown inputs.
+  void add_gap_error(Cycle cycle_count);
+
+  Vector fluxes_{};
+  /// The change of the fluxes that the previous sample predicted.
+  Vector last_steps_{};
+  Matrix covariance_{};
+  std::complex<double> current_pu_;
   bool was_breaker_closed_ = false;
-  double cycle_s_;
-  /// The shares of E'q and E'd in the subtransient flux.
-  double direct_weight_, quadrature_weight_;
+  bool is_tracking_ = false;
+
+  double noise_rms_pu_;
+  /// The cycle time over each time constant.
+  Vector step_gains_;
+  /// The variance that a cycle adds to each flux, relative to the square of its step.
+  Vector step_variances_;
+  /// The shares of E'q and E'd in the subtransient flux, and the dampers' currents for each unit of their drive.
+  double direct_weight_, direct_coupling_;
+  double quadrature_weight_ = 0, quadrature_coupling_ = 0;
   Saturation saturation_;
   GeneratorConfig generator_;
 };

@@ -9,6 +9,8 @@ using testing::UnorderedElementsAre;
 
 constexpr const char* kOpenBreaker = "generator.breaker_closed = false";
 constexpr const char* kColdStart = "generator.breaker_closed = false\nstart = 'cold'";
+constexpr const char* kRoundRotor =
+    "generator = {model = 'GENROU', xd = 1.8, xq = 1.7, xq_p = 0.55, tqo_p = 0.8, tqo_pp = 0.05, tdo_pp = 0.03}";
 constexpr const char* kZeroVoltage = "mode = 'gain', gain = 0";
 constexpr const char* kNoisyStabiliser =
     "regulator = {pss_model = 'IEEEST', ieeest_input = 'speed', ieeest_ks = 3, ieeest_t1 = 0.3, "
@@ -73,7 +75,7 @@ TEST(LostSensing, IntermittentFaultHasTheLimitsOfASteadyOne) {
   }
 }
 
-TEST(LostSensing, RestartedControllersAdoptTheProbationOfIntermittentSensors) {
+TEST(LostSensing, RestartedControllersExcludeIntermittentSensorsAtTheirFirstWrongSample) {
   const std::string fault = fmt::format("{}, repeat_count = 2, repeat_interval_ms = 1500", kZeroVoltage);
   std::vector events{make_event(100, "sensor_fault", "u01.s[1-4]", 20, fault)};
   for (const int index : {1, 2, 3, 4})
@@ -82,6 +84,32 @@ TEST(LostSensing, RestartedControllersAdoptTheProbationOfIntermittentSensors) {
   // From the first sample of the second burst, only u01.s5 and u01.s6 count.
   const auto rows = run.read_rows<ControllerObservation>("u01.c1", {from_ms(1601), from_ms(1602)});
   EXPECT_EQ(rows.at(0).row.sensor_mask, 0b110000);
+}
+
+TEST(LostSensing, SplitThatTheObserverCannotDecideHoldsTheFieldCurrent) {
+  // The controllers restart in the transient of a load rejection, in which a round rotor's fluxes are unknown.
+  const UnitRun run(4000,
+                    {make_event(100, "load_rejection", "u01"), make_event(150, "crash", "u01.c?", 20),
+                     make_event(160, "sensor_fault", "u01.s[1-3]", 0, "mode = 'gain', gain = 0.7")},
+                    fmt::format("regulator.model = 'SEXS'\n{}", kRoundRotor));
+  EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kVoltageMeasurementLost), ElementsAre("+u01.c1", "-u01.c1"));
+  EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSensorRejected),
+              UnorderedElementsAre("+u01.s1", "+u01.s2", "+u01.s3"));
+  EXPECT_EQ(run.read_rows<MachineObservation>("u01").back().row.trip_mask, 0);
+}
+
+TEST(LostSensing, IsNotReportedInAPoleSlipOrAfterRestartsInASwing) {
+  const std::string restarts = make_event(230, "crash", "u01.c?", 5, "repeat_count = 6, repeat_interval_ms = 310");
+  for (const char* settings : {"", kRoundRotor}) {
+    for (const std::string& event :
+         {make_grid_fault(100, 1e-6), make_grid_fault(800, 1e-6), make_event(200.3, "load_rejection", "u01", 0.3)}) {
+      const UnitRun run(2500, {event, restarts}, settings);
+      for (const auto& [time_ns, row] : run.read_rows<ControllerObservation>("u01.c1")) {
+        if (row.state != ControllerState::kDriving) continue;
+        ASSERT_EQ(row.sensor_mask, 0b111111) << event << ", " << time_ns;
+      }
+    }
+  }
 }
 
 TEST(LostSensing, IsDetectedInEveryMode) {
@@ -223,7 +251,6 @@ TEST(LostSensing, IsNotReportedInAShortCircuitOrLoadRejection) {
          {make_grid_fault(150, 0.001), make_grid_fault(1500, 0.001), make_grid_fault(1500, 0.3),
           make_grid_fault(60, 0.05, ", repeat_count = 8, repeat_interval_ms = 200"),
           make_event(200, "load_rejection", "u01", 1500)}) {
-      // A holding bridge falsifies the estimate from the field voltage.
       const UnitRun run(2500, {event, make_event(100, "isolate", "u01.b1")}, settings);
       EXPECT_THAT(run.get_alarm_changes("u01.c1", Alarm::kSensorRejected), IsEmpty());
     }

@@ -146,7 +146,7 @@ def test_voltage_crosses_the_drawn_limits_only_in_a_violation():
         plant.unit_count = 1
         regulator.droop_pu = 0.05
         event = [{ at_ms = 300, type = "grid_voltage", value_pu = 0.97, duration_ms = 50 },
-                 { at_ms = 2000, type = "sensor_fault", target = "u01.s*", mode = "gain", gain = 0.95 }]""")
+                 { at_ms = 2000, type = "sensor_fault", target = "u01.s*", mode = "gain", gain = 0.982 }]""")
     run_peerex("run", scenario, "--output", "run", *INPROCESS, expected_status=1)
     violations = json.loads(Path("run/report.json").read_text())["promises"]["voltage"]["violations"]
     start_ms = min(violation["start_us"] for violation in violations if violation["clause"] == "out_of_band") / 1000

@@ -43,24 +43,19 @@ def test_setpoint_step_beside_paused_bridges_does_not_exclude_the_correct_sensor
 def test_alarms_clear_after_repeated_overvoltage_ties_with_an_independent_supply():
     run_unit(7000, 'regulator.model = "SEXS"',
              ['{at_ms = 200, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, '
-              "duration_ms = 1000, repeat_count = 2, repeat_interval_ms = 1200}"], 1)
+              "duration_ms = 1000, repeat_count = 2, repeat_interval_ms = 1200}"])
     assert read_last_rejection_states() == {"u01.s1": "0", "u01.s2": "0", "u01.s3": "0"}
 
 
-@pytest.mark.parametrize("parameter_spread, status", [(0.05, 3), pytest.param(0.5, 1, marks=[
-    pytest.mark.known_bug,
-    pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/sensor-tie-hides-overvoltage.md")])])
-def test_tie_that_begins_after_a_load_rejection_does_not_trip_the_unit(parameter_spread, status):
+@pytest.mark.parametrize("parameter_spread", [0.05, 0.5])
+def test_tie_that_begins_after_a_load_rejection_does_not_trip_the_unit(parameter_spread):
     events = ['{at_ms = 970, type = "load_rejection", target = "u01"}',
               '{at_ms = 1070, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.2}']
     if "tripped" in run_unit(3000, f'regulator.model = "SEXS"\ngenerator.parameter_spread = {parameter_spread}\n'
-                             "generator.active_power_pu = 0.6\nseed = 100869", events, status):
+                             "generator.active_power_pu = 0.6\nseed = 100869", events, 3):
         pytest.fail("the overvoltage protection tripped the unit")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/silent-witness-excludes-correct-sensors.md")
 def test_soft_start_does_not_exclude_the_correct_sensors():
     settings = """seed = 1089
         start = "cold"
@@ -74,9 +69,6 @@ def test_soft_start_does_not_exclude_the_correct_sensors():
         pytest.fail("the correct sensor s2 is excluded")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/silent-witness-excludes-correct-sensors.md")
 @pytest.mark.parametrize("settings, events, status", [
     ("seed = 100366\nplant.bridges_per_unit = 6\n"
      "generator = {parameter_spread = 0.5, active_power_pu = 0.3, breaker_closed = false}",
@@ -88,7 +80,7 @@ def test_soft_start_does_not_exclude_the_correct_sensors():
        ['{at_ms = 79, type = "pause", target = "u01.b[2457]"}',
         '{at_ms = 831, type = "sensor_fault", target = "u01.s[356]", mode = "gain", gain = 1.1, ramp_ms = 300}',
         '{at_ms = 959, type = "grid_fault", reactance_pu = 0.01, duration_ms = 100}',
-        f'{{at_ms = 1852, {fault}, target = "u01.c[234]", duration_ms = 50}}'], 3)
+        f'{{at_ms = 1852, {fault}, target = "u01.c[234]", duration_ms = 50}}'], 0)
       for fault in OBSERVER_RESET_FAULTS]],
     ids=["large_parameter_spread", "controller_restart", "missed_samples"])
 def test_correct_sensors_are_not_excluded_beside_paused_bridges_with_an_uncertain_observer(settings, events, status):
@@ -97,8 +89,6 @@ def test_correct_sensors_are_not_excluded_beside_paused_bridges_with_an_uncertai
         pytest.fail("the correct sensor s1 is excluded")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/sensor-tie-hides-overvoltage.md")
 @pytest.mark.parametrize("fault", OBSERVER_RESET_FAULTS, ids=["controller_restart", "missed_samples"])
 def test_overvoltage_tie_does_not_trip_the_unit_after_an_observer_reset(fault):
     events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.5, ramp_ms = 1000}',
@@ -116,39 +106,34 @@ def format_gain_fault(at_ms: int, sensors: str, gain: float, **options: int) -> 
 
 @pytest.mark.parametrize("repaired_sensors, events, expected_rejected", [
     ("123", [format_gain_fault(2000, "45", 0.7, ramp_ms=2000)], {"u01.s4", "u01.s5"}),
-    ("123", [format_gain_fault(2000, "456", 2, ramp_ms=2000)], set()),
+    ("123", [format_gain_fault(2000, "456", 2, ramp_ms=2000)], {"u01.s4", "u01.s5", "u01.s6"}),
     ("123", ['{at_ms = 2000, type = "crash", target = "u01.s5"}', format_gain_fault(2100, "4", 0.5)], {"u01.s4"}),
     ("12", [format_gain_fault(2000, "3", 0.9, ramp_ms=1000)], {"u01.s3"})],
     ids=["low_gain", "high_gain", "sensor_crash", "four_sensors"])
 def test_repaired_sensors_are_readmitted_while_the_remaining_ones_fail(repaired_sensors, events, expected_rejected):
     settings = f'regulator.model = "SEXS"\nplant.sensors_per_unit = {2 * len(repaired_sensors)}'
     first_fault = format_gain_fault(200, repaired_sensors, 0.8, duration_ms=2000)
-    assert "tripped" not in run_unit(8000, settings, [first_fault, *events], 1)
+    assert "tripped" not in run_unit(8000, settings, [first_fault, *events])
     assert {sensor for sensor, state in read_last_rejection_states().items() if state == "1"} == expected_rejected
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/second-sensor-fault-after-overvoltage-tie-trips-unit.md")
 @pytest.mark.parametrize("sensor_count, events", [
     (6, [format_gain_fault(400, "123", 0.8), format_gain_fault(2800, "45", 0.7, ramp_ms=300)]),
     (4, [format_gain_fault(300, "12", 0.8), format_gain_fault(2000, "3", 1.5, ramp_ms=300)])],
     ids=["low_gain", "high_gain"])
 def test_second_sensor_fault_during_an_overvoltage_exclusion_does_not_trip_the_unit(sensor_count, events):
     settings = f'regulator.model = "SCRX"\nregulator.cswitch = 1\nplant.sensors_per_unit = {sensor_count}'
-    if "tripped by the overvoltage protection" in run_unit(8000, settings, events, 1):
+    if "tripped by the overvoltage protection" in run_unit(8000, settings, events):
         pytest.fail("the overvoltage protection tripped the unit")
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/small-calibration-errors-disable-overvoltage-tie-break.md")
-@pytest.mark.parametrize("settings, events", [
-    ("", [format_gain_fault(1, "4", 1.007), format_gain_fault(1, "5", 0.993)]),
-    ("", [format_gain_fault(1, "123456", 0.981)]),
-    ("sensor.noise_rms_pu = 0.02", [])], ids=["gain_mismatch", "common_gain_error", "noise"])
-def test_overvoltage_tie_does_not_trip_the_unit_with_small_sensor_errors(settings, events):
-    summary = run_unit(8000, f'regulator.model = "SEXS"\n{settings}', [*events, format_gain_fault(3000, "123", 0.5)], 1)
+@pytest.mark.parametrize("settings, events, status", [
+    ("", [format_gain_fault(1, "4", 1.007), format_gain_fault(1, "5", 0.993)], 0),
+    ("", [format_gain_fault(1, "123456", 0.981)], 1),
+    ("sensor.noise_rms_pu = 0.02", [], 1)], ids=["gain_mismatch", "common_gain_error", "noise"])
+def test_overvoltage_tie_does_not_trip_the_unit_with_small_sensor_errors(settings, events, status):
+    summary = run_unit(8000, f'regulator.model = "SEXS"\n{settings}', [*events, format_gain_fault(3000, "123", 0.5)],
+                       status)
     if "tripped by the overvoltage protection" in summary:
         pytest.fail("the overvoltage protection tripped the unit")
 
@@ -180,7 +165,6 @@ def test_observer_that_was_reset_in_a_transient_readmits_no_sensor():
     assert "tripped" not in summary
 
 
-@pytest.mark.xfail(strict=True, reason="journal/sample-gap-keeps-repaired-sensors-excluded-and-unit-trips.md")
 def test_sample_gap_does_not_keep_repaired_sensors_excluded():
     fault = '{{at_ms = {}, type = "sensor_fault", target = "u01.s[{}]", mode = "gain", {}}}'
     events = [fault.format(200, 123, "gain = 0.8, duration_ms = 2300"),

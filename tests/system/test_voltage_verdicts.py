@@ -112,7 +112,7 @@ def test_tie_during_a_transient_does_not_exclude_the_correct_sensors(settings, e
 def test_load_rejection_during_a_tie_does_not_trip_a_unit_with_an_independent_supply():
     events = ['{at_ms = 100, type = "sensor_fault", target = "u01.s[1-3]", mode = "gain", gain = 0.7, ramp_ms = 1000}',
               '{at_ms = 2000, type = "load_rejection", target = "u01"}']
-    assert "tripped" not in run_unit(3000, f'regulator.model = "SEXS"\n{ROUND_ROTOR}', events, 1)
+    assert "tripped" not in run_unit(3000, f'regulator.model = "SEXS"\n{ROUND_ROTOR}', events, 3)
 
 
 def test_limiter_explains_the_ramp_after_a_restart_of_all_controllers():

@@ -22,21 +22,6 @@ RegulatorSnapshot make_snapshot(Cycle cycle, const RegulatorState& state, double
   return snapshot;
 }
 
-/// Returns the unit's command of the previous cycle, or NaN unless the witness shows that commands reach the bridges.
-/// Where the controllers' commands differ, the witness shows which one fired: a controller that follows wrong sensors
-/// would otherwise judge them by its own. The result is always a controller's command, because one bridge can be
-/// faulty.
-double find_fired_command(const PeerState& own_state, const ReplicaInput& input) {
-  if (input.witness == nullptr || input.witness->heard_mask == 0) return kNan;
-  const auto get_distance = [&](double command) { return std::abs(command - input.witness->fired_command); };
-  // Rounded like the peers' commands, so that equal ones stay equal.
-  double nearest = own_state.is_driving() ? static_cast<float>(own_state.command) : kNan;
-  for (const PeerState* peer : input.driving_peers) {
-    if (std::isnan(nearest) || get_distance(peer->command) < get_distance(nearest)) nearest = peer->command;
-  }
-  return nearest;
-}
-
 /// Version 0 is no operator's setpoint but the plant file's, which can have changed since the store was written.
 PeerState select_boot_state(const SetpointStore& store, const UnitConfig& config, int controller_index) {
   StoreHeader header = store.get_header();
@@ -91,19 +76,15 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
     replica_input.outvoted_sensor_mask = sensors_.find_outvoted_mask(replica_input.driving_peers, *selected);
     replica_input.measurement_code = replica_.get_codec().round_and_encode(selected->measurement);
   }
-  sensors_.set_fired_command(find_fired_command(state, replica_input));
   const std::uint8_t sensor_mask = selected ? selected->sensor_mask : 0;
   replica_input.measurement = selected ? &selected->measurement : nullptr;
   replica_input.sensor_count = static_cast<std::uint8_t>(std::popcount(sensor_mask));
   replica_input.sample_count = selected ? selected->sample_count : 0;
   replica_input.excluded_sensor_mask = sensors_.get_excluded_mask();
-  replica_input.has_sensor_probation = sensors_.has_own_probation();
   replica_input.has_old_samples = selected && selected->oldest_sample_cycle < input.cycle;
   replica_input.has_current_sample = selected && (!replica_input.has_old_samples || sensors_.has_sample(input.cycle));
 
   replica_.begin_cycle(replica_input);
-  if (is_joining && state.is_driving() && std::ranges::any_of(peers, &PeerState::has_sensor_probation))
-    sensors_.adopt_probation();
   server_.serve_frames();
   if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);

@@ -38,15 +38,8 @@ std::optional<SelectedMeasurement> SensorInputs::read_measurement(NodeCore& core
     // The message precedes its tail. `sample` was stored in overlapping parts, so loading it would stall.
     std::memcpy(samples_[index].values.data(), info.tail.data() - sizeof sample, sizeof sample);
   });
-  const std::uint8_t excluded_mask = get_excluded_mask();
-  std::optional<SelectedMeasurement> selected = select_measurement(samples_, cycle, excluded_mask);
+  std::optional<SelectedMeasurement> selected = supervisor_.vote_samples(samples_, cycle);
   if (!selected) return selected;
-  supervisor_.update(std::span(samples_).first(sensor_count_), *selected, fired_command_);
-  // The sample that excludes a sensor must not reach the regulator, or each burst of an intermittent fault would.
-  // A readmitted sensor counts at once only if it completes a vote.
-  const bool needs_third_sensor = std::popcount(selected->sensor_mask) == 2;
-  const std::uint8_t new_mask = get_excluded_mask() | (needs_third_sensor ? 0 : excluded_mask);
-  if (new_mask != excluded_mask) selected = select_measurement(samples_, cycle, new_mask).value_or(*selected);
   update_alarms(*selected, core);
   return selected;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <limits>
 
 #include "control/sensor_supervisor.h"
 #include "nodes/common/node_core.h"
@@ -16,18 +15,9 @@ class SensorInputs {
 
   /// Call it once in each step. Returns nullopt without a fresh sample.
   std::optional<SelectedMeasurement> read_measurement(NodeCore& core);
-  /// Call it after read_measurement() with the unit's command of the previous cycle, or with NaN if that is unknown.
-  /// The next cycle's samples show the field voltage of that command.
-  void set_fired_command(double command) { fired_command_ = command; }
   /// Call it before read_measurement() with a driving peer's get_excluded_mask(). A joining controller may have missed
   /// the evidence, and could not match its peers until it had collected its own.
-  void adopt_verdicts(const PeerState& peer) {
-    supervisor_.adopt_excluded_mask(peer.excluded_sensor_mask);
-    supervisor_.set_adopted_probation(false);
-  }
-  /// Only once the joiner drives: a probation of all sensors can exclude one that its peers use, and prevent a match.
-  void adopt_probation() { supervisor_.set_adopted_probation(true); }
-  [[nodiscard]] bool has_own_probation() const { return supervisor_.has_own_probation(); }
+  void adopt_verdicts(const PeerState& peer) { supervisor_.adopt_excluded_mask(peer.excluded_sensor_mask); }
   [[nodiscard]] std::uint8_t get_excluded_mask() const { return supervisor_.get_excluded_mask(); }
   [[nodiscard]] bool has_sample(Cycle cycle) const {
     return std::ranges::count(samples_, cycle, &SensorSample::cycle) > 0;
@@ -41,7 +31,7 @@ class SensorInputs {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(is_voltage_lost_, rejected_mask_, fired_command_, samples_, supervisor_);
+    archive(is_voltage_lost_, rejected_mask_, samples_, supervisor_);
   }
 
  private:
@@ -53,7 +43,6 @@ class SensorInputs {
   std::uint8_t rejected_mask_ = 0;
   std::size_t sensor_count_;
   double max_noise_pu_;
-  double fired_command_ = std::numeric_limits<double>::quiet_NaN();
   std::array<SensorSample, kMaxSensorsPerUnit> samples_;
   SensorSupervisor supervisor_;
 };
