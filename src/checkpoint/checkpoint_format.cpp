@@ -4,12 +4,14 @@
 
 #include "core/parallel_tasks.h"
 #include "core/state_archive.h"
+#include "history/run_origin.h"
 
 namespace peerex {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'p', 'e', 'e', 'r', 'e', 'x', 'C', 'P'};
-/// Most of a large checkpoint is noisy waveforms, which slower levels do not shrink (journal/checkpoints.md).
+/// Most of a large checkpoint is noisy waveforms, of which level 3 saves at most 15% more in 2.5 times the time
+/// (journal/checkpoints.md).
 constexpr int kZstdLevel = 1;
 /// A Zstandard block of 4 bytes expands to at most 128 KiB.
 constexpr std::uint64_t kMaxCompressionRatio = 32'768;
@@ -39,11 +41,7 @@ struct Header {
 };
 
 /// Any change of the code can change the layout or the meaning of the state.
-const std::string& get_program_name() {
-  static const std::string name = fmt::format("peerex " PEEREX_VERSION ", build {}",
-                                              format_content_id(compute_content_id(read_file_bytes("/proc/self/exe"))));
-  return name;
-}
+std::string get_program_name() { return "peerex " PEEREX_VERSION ", build " + get_program_checksum(); }
 
 StateBytes compress_block(ByteView bytes) {
   const std::size_t capacity = ZSTD_compressBound(bytes.size());
