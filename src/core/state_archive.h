@@ -184,6 +184,11 @@ void serialize(Archive& archive, Structure& structure) {
   }
 }
 
+/// Clang caches std::is_default_constructible as false for a nested class that was queried before its outer class
+/// ended.
+template <typename Value>
+concept HasDefaultConstructor = requires { Value(); };
+
 /// A string, vector, deque, list, StaticVector or circular buffer.
 template <typename Container>
 concept StateSequence = !HasStateMembers<Container> && requires(Container& container) { container.pop_back(); };
@@ -192,7 +197,7 @@ concept StateSequence = !HasStateMembers<Container> && requires(Container& conta
 template <AnyStateArchive Archive, StateSequence Sequence>
 void serialize(Archive& archive, Sequence& sequence) {
   using Element = typename Sequence::value_type;
-  if constexpr (!std::is_default_constructible_v<Element>) {
+  if constexpr (!HasDefaultConstructor<Element>) {
     archive.transfer_fixed(sequence);
   } else if constexpr (!Archive::kIsLoading) {
     archive.transfer_count(sequence.size());
@@ -258,7 +263,7 @@ template <typename Value, typename Archive>
 void transfer_nullable(Archive& archive, auto& holder, const auto& construct_value) {
   bool has_value = static_cast<bool>(holder);
   archive(has_value);
-  if constexpr (Archive::kIsLoading && std::is_default_constructible_v<Value>) {
+  if constexpr (Archive::kIsLoading && HasDefaultConstructor<Value>) {
     if (!has_value) holder.reset();
     if (has_value && !holder) construct_value(holder);
   }
@@ -269,7 +274,8 @@ void transfer_nullable(Archive& archive, auto& holder, const auto& construct_val
 
 template <AnyStateArchive Archive, typename Value>
 void serialize(Archive& archive, std::optional<Value>& optional) {
-  transfer_nullable<Value>(archive, optional, [](auto& holder) { holder.emplace(); });
+  transfer_nullable<Value>(archive, optional,
+                           [](auto& holder) { holder.emplace(std::remove_cvref_t<decltype(*holder)>()); });
 }
 
 template <AnyStateArchive Archive, typename Value>
