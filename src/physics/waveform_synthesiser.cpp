@@ -12,7 +12,8 @@ namespace {
 
 // Both versions do the same operations on each lane, so their results are bit-identical.
 // With ThreadSanitizer, the resolver that selects a version crashes, because it runs before the sanitizer starts.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+// Clang 16, which builds the fuzzers, omits the templates that only such a function instantiates.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
 #define PEEREX_CLONE_FOR_AVX2 __attribute__((target_clones("avx2", "default")))
 #else
 #define PEEREX_CLONE_FOR_AVX2

@@ -2,6 +2,7 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <boost/align/align_up.hpp>
 #include <memory_resource>
 
 #include "core/prefetch.h"
@@ -14,10 +15,13 @@ std::pmr::memory_resource& get_node_pool() {
   return pool;
 }
 
+/// The pool aligns a block only if its size is a multiple of the alignment.
+std::size_t get_block_size(std::size_t size) { return boost::alignment::align_up(size, kCacheLineBytes); }
+
 }  // namespace
 
 void* Node::operator new(std::size_t size) {
-  void* const node = get_node_pool().allocate(size, kCacheLineBytes);
+  void* const node = get_node_pool().allocate(get_block_size(size), kCacheLineBytes);
   ASAN_UNPOISON_MEMORY_REGION(node, size);
   return node;
 }
@@ -25,7 +29,7 @@ void* Node::operator new(std::size_t size) {
 void Node::operator delete(void* node, std::size_t size) {
   // The pool keeps the block, so AddressSanitizer sees no deallocation.
   ASAN_POISON_MEMORY_REGION(node, size);
-  get_node_pool().deallocate(node, size, kCacheLineBytes);
+  get_node_pool().deallocate(node, get_block_size(size), kCacheLineBytes);
 }
 
 void Node::save_state(StateWriter& /*archive*/) const { throw StateError("this type of node cannot be saved"); }

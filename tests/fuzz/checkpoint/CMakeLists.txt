@@ -1,0 +1,1 @@
+peerex_add_fuzzer(checkpoint LIBRARIES peerex_simulator_runner)

@@ -1,0 +1,1 @@
+peerex_add_fuzzer(node_state LIBRARIES peerex_simulator_runner)
