@@ -118,9 +118,7 @@ std::optional<SelectedMeasurement> select_measurement(const std::array<SensorSam
 
 RegulatorState select_state(std::span<const RegulatorState* const> states) {
   RegulatorState median = *states.front();
-  const auto is_identical = [&](const RegulatorState* state) {
-    return std::memcmp(get_bytes(*state).data(), get_bytes(*states.front()).data(), sizeof median) == 0;
-  };
+  const auto is_identical = [&](const RegulatorState* state) { return are_identical(*state, *states.front()); };
   if (std::ranges::all_of(states.subspan(1), is_identical)) return median;
 
   for (std::size_t index = 0; index < median.size(); ++index) {

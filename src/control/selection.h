@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -44,6 +45,11 @@ struct SelectedMeasurement {
 /// `excluded_mask`.
 [[nodiscard]] std::optional<SelectedMeasurement> select_measurement(
     const std::array<SensorSample, kMaxSensorsPerUnit>& samples, Cycle cycle, std::uint8_t excluded_mask = 0);
+
+/// Compares bit by bit, which is faster than operator==.
+[[nodiscard]] inline bool are_identical(const RegulatorState& first, const RegulatorState& second) {
+  return std::memcmp(get_bytes(first).data(), get_bytes(second).data(), sizeof first) == 0;
+}
 
 /// Returns the component-wise median of 1 to kControllersPerUnit states.
 [[nodiscard]] RegulatorState select_state(std::span<const RegulatorState* const> states);

@@ -322,7 +322,9 @@ void Replica::merge_regulator_states(const ReplicaInput& input) {
       std::ranges::any_of(input.joining_peers, lacks_source) && unvoted_cycle_count_ < kMaxUnvotedCycleCount;
   unvoted_cycle_count_ = skips_vote ? unvoted_cycle_count_ + 1 : 0;
   state_.source_mask = input.own_mask | (skips_vote ? 0 : input.driving_peer_mask);
-  if (!skips_vote) adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
+  const auto has_own_state = [this](const PeerState* peer) { return are_identical(peer->regulator, state_.regulator); };
+  if (skips_vote || std::ranges::all_of(input.driving_peers, has_own_state)) return;
+  adopt_regulator_state(list_states(input.driving_peers, &state_), state_);
 }
 
 void Replica::update_witness_run(const Witness* witness) {
@@ -363,8 +365,8 @@ void Replica::follow_peers(const ReplicaInput& input, bool are_peers_late) {
   const std::uint8_t absent_mask = intersect_absent_masks(input.driving_peers, target->version);
 
   const bool has_own_match = shadow && matches_peer(*shadow, *target, input, are_peers_late);
-  // A regulator can amplify the noise by which two sets of right sensors differ beyond kShadowTolerance. That needs
-  // timely peers, because the projection of a late one uses this controller's samples.
+  // A regulator can amplify the noise by which two sets of right sensors differ beyond kShadowTolerance. The
+  // recomputation needs timely peers, because the projection of a late one uses this controller's samples.
   const auto recomputation =
       shadow && !has_own_match && !are_peers_late ? recompute_peer_step(*shadow, *target, input) : std::nullopt;
   const int match_count = has_own_match || recomputation ? std::min(shadow->match_count + 1, kShadowMatchCycles) : 0;
