@@ -27,6 +27,8 @@ class TraceBuilder {
     if (row.command_published != 0) add_limits(time_ns, row);
     if (trace_.row_count++ == 0) {
       run_ = {{time_ns, row}, time_ns, row.cycle, time_ns < first_cycle_end_ns_ && !has_restarted(time_ns)};
+      // A clock that steps back by less than a cycle delays the step by as much, and the controller drives on.
+      run_.continues_cycles = time_ns < first_cycle_end_ns_ + cycle_ns_ / 2 && !has_restarted(time_ns);
       return;
     }
     const bool is_adjacent = time_ns - run_.last_time_ns < cycle_ns_ + cycle_ns_ / 2 &&
