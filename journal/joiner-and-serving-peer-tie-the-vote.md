@@ -10,3 +10,4 @@
 - **Left:** the tie remains if the first attempt after a boot, pause or clock step fails, in rejoins with other causes, within 64 cycles of a new setpoint, if a controller does not hear all others, or if the states match only within the tolerance. A frequent joiner that is cut off from one peer still fails `voltage` (an expected failure).
 - **Cost:** the slowest rejoin was slower in 42 of the 1,500 runs, and faster in 7. Digests change where a joiner misses sensors.
 - **Test:** `test_frequent_joiner_with_one_sensor_does_not_swing_the_field_beside_a_crashed_sensor`.
+- **Closed** by [recomputation](rejoin-by-recomputation.md), which replaced the requests. The expected failure now passes.

@@ -14,3 +14,4 @@
 - **Cost:** two bits of the peer state. Digests change where a joiner misses sensors.
 - **Tests:** `test_lossy_joiner_with_one_sensor_does_not_swing_the_field`, `test_noisy_joiner_rejoins_twenty_times_a_second_beside_a_bridge_that_hears_one_peer`,
   `test_controller_with_one_noisy_sensor_and_one_peer_rejoins_twenty_times_a_second` and `test_noisy_joiner_matches_although_a_driver_cannot_take_its_turn`.
+- **Closed** by [recomputation](rejoin-by-recomputation.md), which replaced the requests. The expected failure now passes.

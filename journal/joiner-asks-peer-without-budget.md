@@ -10,3 +10,4 @@
   As before, a joiner that never joins can spend the budget of both drivers (an expected failure).
 - **Cost:** digests change with two such joiners.
 - **Test:** `test_noisy_joiner_rejoins_beside_a_controller_that_never_joins`.
+- **Closed** by [recomputation](rejoin-by-recomputation.md), which replaced the requests. The expected failure now passes.
