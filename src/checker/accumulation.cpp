@@ -81,6 +81,9 @@ class PromiseMerger {
     total_.violation_count += violation_count;
     total_.safety_violation_count +=
         std::max<std::int64_t>(current.safety_violation_count - lead_in_.safety_violation_count, 0);
+    if (const LimitedValue& known = lead_in_.worst_value;
+        current.worst_value.value * known.limit > known.value * current.worst_value.limit)
+      total_.add_value(current.worst_value);
     for (const Violation& violation : current.violations) add_violation(violation);
     std::ranges::stable_sort(total_.violations, {}, &Violation::start_ns);
     // The cap may have removed the new breaches from the list.

@@ -275,6 +275,7 @@ CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
     StoredRun run(run_directory);
     // The report quotes the details, so they are evidence too.
     std::ignore = run.read_details();
+    std::ignore = run.read_overview();
     const std::string findings = run.read_findings();
     CheckResult result = findings.empty() ? check_stored_run(run, job_count, nullptr, stability_results)
                                           : extend_stored_findings(run, findings, job_count, stability_results);

@@ -1,6 +1,8 @@
 #include "checker/findings_format.h"
 
+#include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "checker/carried_evidence.h"
 #include "checker/metric_table.h"
@@ -37,8 +39,22 @@ static_assert(static_cast<int>(Verdict::kNoVerdict) == 5, "kFindingsFormatVersio
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeInterval, start_ns, end_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, start_ns, end_ns, node, unit, clause, message, breach_count,
                                    is_within_premise, is_safety_clause)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PromiseResult, verdict, check_count, violation_count, safety_violation_count,
-                                   last_violation_ns, violations)
+
+void to_json(nlohmann::json& array, const LimitedValue& judged) {
+  array = {judged.quantity, judged.value, judged.limit};
+}
+
+void from_json(const nlohmann::json& array, LimitedValue& judged) {
+  // A quantity's text must outlive every result.
+  static std::mutex mutex;
+  static std::set<std::string> quantities;
+  const std::scoped_lock lock(mutex);
+  judged = {*quantities.insert(array.at(0).get<std::string>()).first, array.at(1), array.at(2)};
+}
+
+// The findings of release 0.3.0 have no worst_value.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PromiseResult, verdict, check_count, violation_count,
+                                                safety_violation_count, last_violation_ns, violations, worst_value)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Maximum, value, node, time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Excursion, unit, start_ns, end_ns, max_error_pct, max_twin_deviation_pct, cause)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RejoinInterval, controller, start_ns, end_ns, is_restart)

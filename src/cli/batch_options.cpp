@@ -1,7 +1,6 @@
 #include "cli/batch_options.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include "campaign/campaign_report.h"
 #include "cli/shared_options.h"
@@ -14,15 +13,6 @@ namespace peerex {
 namespace {
 
 constexpr double kFirstLineDelayS = 2;
-constexpr double kMaxLineIntervalS = 300;
-
-std::string format_time_left(double elapsed_s, double work_ratio) {
-  if (work_ratio <= 0) return "time left not known yet";
-  const auto left_s = static_cast<std::int64_t>(std::ceil(elapsed_s * std::max(1 / work_ratio - 1, 0.0)));
-  if (left_s < 120) return fmt::format("about {} s left", left_s);
-  if (left_s < 7200) return fmt::format("about {} min left", left_s / 60);
-  return fmt::format("about {} h {} min left", left_s / 3600, left_s / 60 % 60);
-}
 
 }  // namespace
 
@@ -51,18 +41,10 @@ int BatchArguments::report_batch(const BatchDocument& document) {
 }
 
 void BatchArguments::show_progress(const BatchProgress& progress) {
-  if (std::exchange(unit_name_, progress.unit_name) != progress.unit_name) {
-    start_time_ = std::chrono::steady_clock::now();
-    next_line_s_ = kFirstLineDelayS;
-    progress_bar_.emplace(progress.total_count, std::string(unit_name_));
-  }
-  const double elapsed_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time_).count();
-  const std::string time_left = format_time_left(elapsed_s, progress.work_ratio);
+  if (std::exchange(unit_name_, progress.unit_name) != progress.unit_name)
+    progress_bar_.emplace(progress.total_count, std::string(unit_name_), kFirstLineDelayS);
   progress_bar_->set_total(progress.total_count);
-  progress_bar_->set_progress(progress.finished_count, ", " + time_left);
-  if (elapsed_s < next_line_s_ || isatty(STDERR_FILENO) != 0) return;
-  next_line_s_ = elapsed_s + std::min(elapsed_s, kMaxLineIntervalS);
-  print_diagnostic("{} of {} {}, {}\n", progress.finished_count, progress.total_count, unit_name_, time_left);
+  progress_bar_->set_progress(progress.finished_count, progress.work_ratio);
 }
 
 int print_batch_summary(const BatchDocument& document, const std::filesystem::path& output_directory) {

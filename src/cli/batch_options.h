@@ -24,9 +24,6 @@ class BatchArguments {
   std::string shard_ = "1/1";
   std::optional<ProgressBar> progress_bar_;
   std::string_view unit_name_;
-  std::chrono::steady_clock::time_point start_time_;
-  /// If standard error is no terminal, when the next line of progress is due.
-  double next_line_s_ = 0;
 };
 
 /// Prints the summary of a batch, and returns the exit status.

@@ -1,6 +1,7 @@
 #include "cli/stored_run_options.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
+#include "history/run_info.h"
 #include "report/export.h"
 
 namespace peerex {
@@ -34,10 +35,16 @@ class ExportCommand : public Subcommand {
     }
     if (const std::optional<TimeNs> time_ns = run.get_complete_until_ns())
       print_diagnostic("peerex: rows after {:.3f} ms can be missing\n", to_ms(std::max<TimeNs>(*time_ns, 0)));
-    if (const TimeNs start_ns = run.get_window().start_ns; start_ns > 0) {
+    if (const TimeNs start_ns = run.get_window().start_ns; start_ns > 0 && run.get_info().replayed_run.empty()) {
+      std::string exceptions;
+      for (const TimeInterval& kept : run.list_detailed_intervals()) {
+        if (kept.start_ns < start_ns)
+          exceptions += fmt::format("{} {:.3f} to {:.3f} ms", exceptions.empty() ? ", except" : ",",
+                                    to_ms(kept.start_ns), to_ms(kept.end_ns));
+      }
       // Only a manifest tells which segments retention has kept.
-      print_diagnostic("peerex: {} has deleted the history before {:.3f} ms\n",
-                       run.is_recovered() ? "another program or retention" : "retention", to_ms(start_ns));
+      print_diagnostic("peerex: {} has deleted the history before {:.3f} ms{}\n",
+                       run.is_recovered() ? "another program or retention" : "retention", to_ms(start_ns), exceptions);
     }
     print_messages(run.get_damage());
     const std::vector<std::string> warnings =

@@ -13,12 +13,17 @@
 #include "operator/runner/initial_state.h"
 #include "plugin/library.h"
 #include "report/report.h"
+#include "simulator/runner/history_budget.h"
 
 namespace peerex {
 namespace {
 
+constexpr double kFirstProgressLineS = 10;
+
 CheckResult run_with_progress(const Scenario& scenario, RunOptions options, HostNetwork* network) {
-  ProgressBar progress(to_ms(scenario.duration_ns), "plant ms");
+  // The log of a plant that keeps running needs no progress.
+  ProgressBar progress(to_ms(scenario.duration_ns), "plant ms",
+                       options.history.is_recoverable ? HUGE_VAL : kFirstProgressLineS);
   if (options.runtime == Runtime::kRealtime) {
     CheckResult result = run_realtime_scenario(scenario, options, network,
                                                [&](TimeNs time_ns) { progress.set_progress(to_ms(time_ns)); });
@@ -38,6 +43,7 @@ class RunCommand : public Subcommand {
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
     RunOptions options = arguments_.get_run_options();
+    std::ignore = divide_disk_space(scenario, options);
     install_stop_handlers();
     options.is_interrupted = [](TimeNs) { return has_stop_signal(); };
     if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
@@ -80,6 +86,10 @@ void RunArguments::add_options(std::vector<Option>& options) {
                      .destination = &run_.capture_to_ms,
                      .description = "Plant time at which the captures end (default: the end of the run)",
                      .range = kCaptureTimeRangeMs});
+  options.push_back({.name = "--history-mib",
+                     .destination = &history_mib_,
+                     .description = "The history to keep in full; older history is checked, summarised and deleted",
+                     .range = Range{1, 1e9}});
   options.push_back(make_jobs_option(run_.job_count));
 }
 
@@ -104,6 +114,9 @@ RunOptions RunArguments::get_run_options() const {
   options.runtime = *parse_enum<Runtime>(runtime_);
   options.transport = parse_enum<Transport>(transport_)
                           .value_or(options.runtime == Runtime::kRealtime ? Transport::kUdp : Transport::kUnix);
+  // The checks would stall a run on the host's clock.
+  if (options.runtime != Runtime::kRealtime)
+    options.history.retention_bytes = static_cast<std::uint64_t>(history_mib_) << 20;
   options.simulation.speed = speed_.value_or(0);
   options.on_warning = [](const std::string& text) { std::fputs(("peerex: warning: " + text).c_str(), stderr); };
   return options;
@@ -111,7 +124,7 @@ RunOptions RunArguments::get_run_options() const {
 
 int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network,
                  const std::string& run_description, bool is_local_host) {
-  std::optional<ProgressBar> progress(std::in_place, to_ms(scenario.duration_ns), "plant ms");
+  std::optional<ProgressBar> progress(std::in_place, to_ms(scenario.duration_ns), "plant ms", kFirstProgressLineS);
   const HostOutcome outcome = run_host_share(scenario, options,
                                              {network, run_description, isatty(STDOUT_FILENO) != 0,
                                               [&](TimeNs time_ns) { progress->set_progress(to_ms(time_ns)); }});

@@ -22,6 +22,7 @@ class RunArguments {
   /// Empty for the default of the runtime.
   std::string transport_;
   std::optional<double> speed_;
+  int history_mib_ = 2048;
 };
 
 /// Runs the scenario with a progress bar, writes the reports, prints the summary and returns the exit status.

@@ -46,4 +46,15 @@ void pin_thread(int cpu);
 /// Returns the argument of the calling thread's last pin_thread(), or -1.
 [[nodiscard]] int get_pinned_cpu();
 
+/// While it exists, the calling thread and those that it starts may run on all of `cpus`.
+class UnpinnedThread {
+ public:
+  explicit UnpinnedThread(std::span<const int> cpus) { set_allowed_cpus(cpus); }
+  UnpinnedThread(UnpinnedThread&&) = delete;
+  ~UnpinnedThread() { set_allowed_cpus(previous_cpus_); }
+
+ private:
+  std::vector<int> previous_cpus_ = get_allowed_cpus();
+};
+
 }  // namespace peerex

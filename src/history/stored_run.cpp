@@ -203,7 +203,11 @@ void StoredRun::recover_run() try {
   throw EvidenceError("{}", fmt::join(damage_, "\n"));
 }
 
-StoredRun::~StoredRun() = default;
+StoredRun StoredRun::copy_window(TimeInterval window) const {
+  StoredRun copy = *this;
+  copy.select_window(window);
+  return copy;
+}
 
 const RunInfo& StoredRun::get_info() const { return manifest_->run; }
 

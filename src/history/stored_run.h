@@ -31,7 +31,6 @@ class StoredRun {
   /// A run in memory has no directory and no details. `history` and the files outlive it.
   StoredRun(Scenario scenario, TimeNs duration_ns, const MemoryHistory& history, const HistoryDigest& digest,
             FileFinder find_file);
-  ~StoredRun();
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   /// `path` is relative to the run directory. Returns nullopt if the file does not exist.
@@ -63,6 +62,8 @@ class StoredRun {
   [[nodiscard]] std::vector<TimeInterval> list_detailed_intervals() const;
   /// Narrows get_window(), or restores it.
   void select_window(TimeInterval window) { window_ = window; }
+  /// Returns a copy on which select_window() has been called. It shares the reader.
+  [[nodiscard]] StoredRun copy_window(TimeInterval window) const;
   /// Returns whether the plant ran beyond the window's end.
   [[nodiscard]] bool has_later_rows() const;
   /// Returns the content of get_findings_path(), or an empty string if the run has none.
@@ -93,12 +94,12 @@ class StoredRun {
   bool has_unchecked_rows_ = false;
   std::optional<TimeNs> complete_until_ns_;
   std::vector<std::string> damage_;
-  std::unique_ptr<HistoryManifest> manifest_;
+  std::shared_ptr<HistoryManifest> manifest_;
   Scenario scenario_;
   /// By the index of their first event.
   std::map<std::uint32_t, EventRange> event_ranges_;
   TimeInterval window_;
-  std::unique_ptr<const HistoryReader> history_;
+  std::shared_ptr<const HistoryReader> history_;
   /// Set for a run in memory.
   FileFinder find_file_;
 };

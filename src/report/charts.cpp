@@ -7,7 +7,8 @@
 
 namespace peerex {
 
-Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId unit, TimeInterval window) {
+Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId unit, TimeInterval window,
+                         const Overview& overview) {
   const double rated_kv = run.get_plant().units[unit].generator.rated_voltage_kv;
   Chart chart{.title = get_unit_name(unit) + ": terminal voltage" +
                        (rated_kv > 0 ? fmt::format(" (1 pu = {:g} kV)", rated_kv) : ""),
@@ -17,70 +18,43 @@ Chart make_voltage_chart(const StoredRun& run, const CheckResult& result, UnitId
                          {"reference", {}, true},
                          {"lower limit", {}, true, true},
                          {"upper limit", {}, true, true}}};
-  const std::vector<VoltageLimits>& limits = result.units[unit].voltage_limits;
-  const Buckets buckets(run, window, kBucketCount);
-  std::optional<std::size_t> bucket;
-  // The rows of the bucket's lowest and highest voltage.
-  std::array<Timed<MachineObservation>, 2> extremes;
-  const auto add_extremes = [&] {
-    if (!bucket) return;
-    std::ranges::sort(extremes, {}, &Timed<MachineObservation>::time_ns);
-    for (const auto& [time_ns, row] : std::span(extremes).first(extremes[0].time_ns == extremes[1].time_ns ? 1 : 2)) {
-      chart.x_values.push_back(to_ms(time_ns));
-      chart.series[0].values.push_back(row.voltage_pu);
-      chart.series[1].values.push_back(row.twin_stopped != 0 ? kNoValue : row.twin_voltage_pu);
-      chart.series[2].values.push_back(row.reference_pu);
-      const auto next = std::ranges::upper_bound(limits, time_ns, {}, &VoltageLimits::time_ns);
-      chart.series[3].values.push_back(next == limits.begin() ? kNoValue : std::prev(next)->low_pu);
-      chart.series[4].values.push_back(next == limits.begin() ? kNoValue : std::prev(next)->high_pu);
-    }
+  const auto add_sample = [&](const VoltageSample& sample) {
+    if (sample.time_ns == kNever) return;
+    chart.x_values.push_back(to_ms(sample.time_ns));
+    for (std::size_t index = 0; const double value : {sample.voltage_pu, sample.twin_voltage_pu, sample.reference_pu,
+                                                      sample.low_limit_pu, sample.high_limit_pu})
+      chart.series[index++].values.push_back(value);
   };
-  visit_rows<MachineObservation>(run.get_history(), unit, window, [&](TimeNs time_ns, const MachineObservation& row) {
-    if (bucket != buckets.get_index(time_ns)) {
-      add_extremes();
-      bucket = buckets.get_index(time_ns);
-      extremes.fill({time_ns, row});
-    }
-    if (row.voltage_pu < extremes[0].row.voltage_pu) extremes[0] = {time_ns, row};
-    if (row.voltage_pu > extremes[1].row.voltage_pu) extremes[1] = {time_ns, row};
-  });
-  add_extremes();
+  const Buckets buckets(run, window, kBucketCount);
+  for (const VoltageBucket& bucket :
+       summarise_voltage(run, overview, unit, buckets, result.units[unit].voltage_limits)) {
+    const auto [first, second] = std::ranges::minmax(bucket.lowest, bucket.highest, {}, &VoltageSample::time_ns);
+    add_sample(first);
+    if (second.time_ns != first.time_ns) add_sample(second);
+  }
   return chart;
 }
 
-Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window, int job_count) {
+Chart make_latency_chart(const StoredRun& run, std::span<const UnitId> units, TimeInterval window, int job_count,
+                         const Overview& overview) {
   const Buckets buckets(run, window, 2 * kBucketCount);
   const std::vector<double> empty = buckets.make_empty_values();
   Chart chart{.title = fmt::format("Worst control latency (deadline {} us)", run.get_plant().timing.deadline_us),
               .y_label = "us",
               .x_values = buckets.make_times_ms(0),
               .series = {{"first copy", empty}, {"LAN A", empty, true}, {"LAN B", empty, true}}};
-  std::vector unit_series(units.size(), chart.series);
-  std::vector unit_losses(units.size(), std::vector<bool>(buckets.get_count()));
+  std::vector<std::vector<LatencyBucket>> unit_latencies(units.size());
   run_parallel_tasks(units.size(), job_count, [&](std::size_t index) {
-    visit_rows<DeliverySummary>(
-        run.get_history(), units[index], window, [&](TimeNs time_ns, const DeliverySummary& row) {
-          const std::array latencies_ns{row.max_latency_ns, row.max_lan_latency_ns[0], row.max_lan_latency_ns[1]};
-          const std::size_t bucket = buckets.get_index(time_ns);
-          if (row.delivered_count < row.expected_count) unit_losses[index][bucket] = true;
-          for (std::size_t series = 0; series < latencies_ns.size(); ++series) {
-            double& maximum_us = unit_series[index][series].values[bucket];
-            if (latencies_ns[series] > 0 && !(maximum_us >= to_us(latencies_ns[series])))
-              maximum_us = to_us(latencies_ns[series]);
-          }
-        });
+    unit_latencies[index] = summarise_latency(run, overview, units[index], buckets);
   });
-  for (const std::vector<ChartSeries>& series : unit_series) {
-    for (std::size_t index = 0; index < series.size(); ++index) {
-      std::vector<double>& total = chart.series[index].values;
-      std::ranges::transform(total, series[index].values, total.begin(),
-                             [](double left, double right) { return std::fmax(left, right); });
-    }
-  }
   IntervalSet losses;
   for (std::size_t bucket = 0; bucket < buckets.get_count(); ++bucket) {
-    if (std::ranges::any_of(unit_losses, [&](const std::vector<bool>& has_loss) { return has_loss[bucket]; }))
-      losses.add({buckets.get_start_ns(bucket), buckets.get_start_ns(bucket + 1)});
+    LatencyBucket total;
+    for (const std::vector<LatencyBucket>& latencies : unit_latencies) total.merge(latencies[bucket]);
+    for (std::size_t series = 0; series < total.maxima_ns.size(); ++series) {
+      if (total.maxima_ns[series] > 0) chart.series[series].values[bucket] = to_us(total.maxima_ns[series]);
+    }
+    if (total.has_loss != 0) losses.add({buckets.get_start_ns(bucket), buckets.get_start_ns(bucket + 1)});
   }
   for (const TimeInterval& loss : losses)
     chart.bands.push_back({to_ms(loss.start_ns), to_ms(loss.end_ns), Severity::kWarning});

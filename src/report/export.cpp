@@ -24,14 +24,10 @@ class TableExporter {
  public:
   TableExporter(const StoredRun& run, const ExportFilter& filter, int job_count, const TextSink& sink,
                 std::vector<std::string>& warnings)
-      : run_(run),
-        layout_(run.get_layout()),
-        filter_(filter),
-        window_{std::max(filter.window.start_ns, run.get_window().start_ns),
-                std::min(filter.window.end_ns, run.get_window().end_ns)},
-        job_count_(job_count),
-        sink_(sink),
-        warnings_(warnings) {}
+      : run_(run), layout_(run.get_layout()), filter_(filter), job_count_(job_count), sink_(sink), warnings_(warnings) {
+    for (const auto& [start_ns, end_ns] : run.list_detailed_intervals())
+      windows_.push_back({std::max(filter.window.start_ns, start_ns), std::min(filter.window.end_ns, end_ns)});
+  }
 
   void export_bridges() const {
     sink_("time_us,node,cycle,held,command_cycle,sample_cycle,command,hold_reason,heard_mask,trim,setpoint_version\n");
@@ -93,13 +89,18 @@ class TableExporter {
 
   void export_setpoints() const {
     sink_("request_id,unit,value_pu,sent_us,replied_us,result,version,mode,gateway,reason\n");
+    for (const TimeInterval& interval : run_.list_detailed_intervals())
+      export_window_setpoints(run_.copy_window(interval));
+  }
+
+  void export_window_setpoints(const StoredRun& run) const {
     // A reply can be among the missing rows of a damaged history.
     const std::string_view missing_reply_reason = run_.get_damage().empty() ? "no_reply" : "damaged_history";
-    for (const RequestAttempt& attempt : read_request_attempts(run_)) {
+    for (const RequestAttempt& attempt : read_request_attempts(run)) {
       const ClientRequest& request = attempt.request;
       const bool is_selected = matches_unit(request.unit) ||
                                (filter_.node == attempt.gateway && filter_.unit.value_or(request.unit) == request.unit);
-      if (!is_selected || !window_.contains(attempt.sent_ns)) continue;
+      if (!is_selected || !filter_.window.contains(attempt.sent_ns)) continue;
       export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),
                  make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), attempt.reply.result, attempt.reply.version,
                  request.mode, layout_.get_node_name(attempt.gateway),
@@ -109,13 +110,20 @@ class TableExporter {
 
   void export_records() const {
     sink_("node,trigger_us,state,sample_count,path,reason,trigger_cycle,ended_us,copy_count\n");
-    const StationEvidence station(run_);
+    for (const TimeInterval& interval : run_.list_detailed_intervals())
+      export_window_records(run_.copy_window(interval));
+  }
+
+  void export_window_records(const StoredRun& run) const {
+    const StationEvidence station(run);
     const std::vector<Source> units = select_units();
     std::vector<std::vector<std::string>> unit_defects(units.size());
     export_in_order(units.size(), [&](std::size_t index, CsvWriter& csv) {
       UnitAssessment assessment;
       for (const RecordOutcome& record : check_records(UnitEvidence(station, units[index].id), assessment)) {
-        if (!matches_node(record.sensor) || !window_.contains(record.trigger_ns)) continue;
+        if (!matches_node(record.sensor) || !filter_.window.contains(record.trigger_ns) ||
+            !run.get_window().contains(record.trigger_ns))
+          continue;
         csv.add_row(layout_.get_node_name(record.sensor), to_us(record.trigger_ns), record.stage, record.sample_count,
                     record.path, record.reason, record.trigger_cycle,
                     make_cell(record.end_ns != kNever, to_us(record.end_ns)), record.copy_count);
@@ -141,7 +149,8 @@ class TableExporter {
     sink_("time_us,type,target,active\n");
     const std::size_t event_count = run_.get_scenario().events.size();
     visit_rows<EventRow>(
-        run_.get_history(), 0, {filter_.window.start_ns, window_.end_ns}, [&](TimeNs time_ns, const EventRow& row) {
+        run_.get_history(), 0, {filter_.window.start_ns, windows_.back().end_ns},
+        [&](TimeNs time_ns, const EventRow& row) {
           const Event* const event = run_.find_event(row.event_index);
           if (event == nullptr) {
             throw EvidenceError("{} is truncated: it has {} events, and the history has event number {} at {:.3f} ms",
@@ -261,8 +270,9 @@ class TableExporter {
   [[nodiscard]] std::vector<TimeInterval> divide_window() const {
     const TimeNs slice_ns = kTaskCycleCount * from_us(run_.get_plant().timing.cycle_us);
     std::vector<TimeInterval> slices;
-    for (TimeNs start_ns = window_.start_ns; start_ns < window_.end_ns; start_ns += slice_ns) {
-      slices.push_back({start_ns, std::min(start_ns + slice_ns, window_.end_ns)});
+    for (const TimeInterval& window : windows_) {
+      for (TimeNs start_ns = window.start_ns; start_ns < window.end_ns; start_ns += slice_ns)
+        slices.push_back({start_ns, std::min(start_ns + slice_ns, window.end_ns)});
     }
     return slices;
   }
@@ -318,7 +328,8 @@ class TableExporter {
   const StoredRun& run_;
   const Layout& layout_;
   const ExportFilter& filter_;
-  TimeInterval window_;
+  /// The filter's part of each detailed interval. It can be empty.
+  std::vector<TimeInterval> windows_;
   int job_count_;
   const TextSink& sink_;
   std::vector<std::string>& warnings_;

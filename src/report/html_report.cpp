@@ -27,7 +27,8 @@ constexpr std::size_t kMaxRecordRowCount = 2000;
 constexpr std::size_t kMinVisibleRecordCount = 12;
 constexpr std::size_t kMaxExcursionRowCount = 2000;
 
-void add_voltage_section(const StoredRun& run, const CheckResult& result, int job_count, HtmlPage& page) {
+void add_voltage_section(const StoredRun& run, const Overview& overview, const CheckResult& result, int job_count,
+                         HtmlPage& page) {
   std::vector<std::vector<ChartBand>> bands(result.units.size());
   for (const Excursion& excursion : result.excursions) {
     bands[excursion.unit].push_back({to_ms(excursion.start_ns), to_ms(excursion.end_ns)});
@@ -37,7 +38,7 @@ void add_voltage_section(const StoredRun& run, const CheckResult& result, int jo
   }
   std::vector charts(result.units.size(), HtmlPage(""));
   run_parallel_tasks(charts.size(), job_count, [&](std::size_t unit) {
-    Chart chart = make_voltage_chart(run, result, unit, run.get_window());
+    Chart chart = make_voltage_chart(run, result, unit, overview.get_window(run), overview);
     chart.bands = std::move(bands[unit]);
     charts[unit].add_chart(chart);
   });
@@ -134,11 +135,11 @@ void add_metric_section(const nlohmann::json& details, const CheckResult& result
   page.add_table(table);
 }
 
-void add_latency_section(const StoredRun& run, int job_count, HtmlPage& page) {
+void add_latency_section(const StoredRun& run, const Overview& overview, int job_count, HtmlPage& page) {
   std::vector<UnitId> units(run.get_layout().unit_count);
   std::iota(units.begin(), units.end(), 0);
   page.add_heading("Network");
-  const Chart chart = make_latency_chart(run, units, run.get_window(), job_count);
+  const Chart chart = make_latency_chart(run, units, overview.get_window(run), job_count, overview);
   if (!chart.bands.empty()) {
     page.add_paragraph(
         "Amber marks where a control message reached a subscriber on neither LAN, also if that subscriber was down. "
@@ -168,6 +169,7 @@ void add_repeat_section(const StoredRun& run, const CheckResult& result, HtmlPag
 
 void add_sections(const StoredRun& run, const RunDetails& run_details, const CheckResult& result, int job_count,
                   HtmlPage& page) {
+  const Overview overview = read_overview(run);
   // The voltage section is most of the work.
   const int latency_job_count = std::max(job_count / 4, 1);
   const std::vector<std::function<void(HtmlPage&)>> sections{
@@ -175,11 +177,11 @@ void add_sections(const StoredRun& run, const RunDetails& run_details, const Che
       [&](HtmlPage& part) { add_control_trace_section(run, result, part); },
       [&](HtmlPage& part) { add_violation_section(run, result, part); },
       [&](HtmlPage& part) { add_miss_section(run, result, part); },
-      [&](HtmlPage& part) { add_voltage_section(run, result, job_count, part); },
+      [&](HtmlPage& part) { add_voltage_section(run, overview, result, job_count, part); },
       [&](HtmlPage& part) { add_excursion_table(result, part); },
-      [&](HtmlPage& part) { add_machine_section(run, job_count, part); },
+      [&](HtmlPage& part) { add_machine_section(run, overview, job_count, part); },
       [&](HtmlPage& part) { add_rejoin_section(run, result, part); },
-      [&](HtmlPage& part) { add_latency_section(run, latency_job_count, part); },
+      [&](HtmlPage& part) { add_latency_section(run, overview, latency_job_count, part); },
       [&](HtmlPage& part) { add_lan_section("LAN A", run_details.lans[0], part); },
       [&](HtmlPage& part) { add_lan_section("LAN B", run_details.lans[1], part); },
       [&](HtmlPage& part) {

@@ -23,19 +23,28 @@ constexpr std::size_t kMaxRejoinViewCount = 200;
 constexpr Cycle kViewMarginCycleCount = 20;
 constexpr Cycle kMaxViewCycleCount = 300;
 
+/// Returns nullopt if the rows at `time_ns` have been deleted.
+std::optional<TimeInterval> find_detailed_interval(const StoredRun& run, TimeNs time_ns) {
+  for (const TimeInterval& interval : run.list_detailed_intervals()) {
+    if (interval.start_ns <= std::max<TimeNs>(time_ns, 0) && time_ns <= interval.end_ns) return interval;
+  }
+  return std::nullopt;
+}
+
+/// Requires that the history has the rows at `start_ns`.
 TimeInterval get_view_window(const StoredRun& run, TimeNs start_ns, TimeNs end_ns, Cycle margin_cycle_count) {
   const TimeNs cycle_ns = from_us(run.get_plant().timing.cycle_us);
   const TimeNs margin_ns = margin_cycle_count * cycle_ns;
   end_ns = std::min(end_ns, start_ns + kMaxViewCycleCount * cycle_ns);
   // A timeline has ten divisions, so this rounding puts their labels on whole cycles.
   const TimeNs grid_ns = 10 * cycle_ns;
-  return {std::max((start_ns - margin_ns) / grid_ns * grid_ns, run.get_window().start_ns),
-          std::min(ceil_div(end_ns + margin_ns, grid_ns) * grid_ns, run.get_window().end_ns)};
+  const TimeInterval detailed = find_detailed_interval(run, start_ns).value();
+  return {std::max((start_ns - margin_ns) / grid_ns * grid_ns, detailed.start_ns),
+          std::min(ceil_div(end_ns + margin_ns, grid_ns) * grid_ns, detailed.end_ns)};
 }
 
 /// Events of one type that start and end together share a row.
-std::vector<TimelineRow> make_event_rows(const StoredRun& run, std::span<const EventSpan> spans) {
-  const TimeInterval window = run.get_window();
+std::vector<TimelineRow> make_event_rows(const StoredRun& run, std::span<const EventSpan> spans, TimeInterval window) {
   std::map<std::tuple<TimeNs, TimeNs, EventType>, std::set<std::string>> groups;
   for (const auto& [event, interval] : spans) {
     if (interval.end_ns < window.start_ns) continue;
@@ -96,7 +105,9 @@ void add_promise_violations(const StoredRun& run, const CheckResult& check, Prom
                           violation.message});
   }
   page.add_long_table(std::move(table), kVisibleViolationCount, "violations");
-  std::erase_if(violations, [](const Violation& violation) { return violation.unit == kNoUnit; });
+  std::erase_if(violations, [&](const Violation& violation) {
+    return violation.unit == kNoUnit || !find_detailed_interval(run, violation.start_ns);
+  });
   violations.resize(std::min(violations.size(), kMaxViolationViewCount));
   for (std::size_t index = 0; index < violations.size(); ++index) {
     const Violation& violation = violations[index];
@@ -126,7 +137,8 @@ ChartBand make_violation_band(const Violation& violation) {
 void add_timeline_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
   const std::vector<EventSpan> spans = read_event_spans(run);
   std::vector<TimelineRow> rows =
-      make_event_rows(run, std::span(spans).last(std::min(spans.size(), kMaxTimelineEventCount)));
+      make_event_rows(run, std::span(spans).last(std::min(spans.size(), kMaxTimelineEventCount)),
+                      {result.judged_from_ns, result.duration_ns});
   IntervalSet beyond_premise;
   for (const UnitAssessment& unit : result.units) {
     for (const TimeInterval& interval : unit.beyond_premise) beyond_premise.add(interval);
@@ -159,8 +171,9 @@ void add_violation_section(const StoredRun& run, const CheckResult& result, Html
 }
 
 void add_rejoin_section(const StoredRun& run, const CheckResult& result, HtmlPage& page) {
-  if (result.rejoins.empty()) return;
   std::vector<RejoinInterval> rejoins = result.rejoins;
+  std::erase_if(rejoins, [&](const RejoinInterval& rejoin) { return !find_detailed_interval(run, rejoin.start_ns); });
+  if (rejoins.empty()) return;
   std::ranges::stable_sort(rejoins, {}, &RejoinInterval::start_ns);
   rejoins.resize(std::min(rejoins.size(), kMaxRejoinViewCount));
   page.add_heading("Rejoins");

@@ -6,61 +6,21 @@
 
 #include "config/ratings.h"
 #include "core/parallel_tasks.h"
-#include "report/buckets.h"
-#include "report/bus_voltage.h"
+#include "report/overview.h"
 
 namespace peerex {
 namespace {
 
-struct Extremes {
-  double minimum = HUGE_VAL;
-  double maximum = -HUGE_VAL;
-
-  void add_value(double value) {
-    minimum = std::min(minimum, value);
-    maximum = std::max(maximum, value);
-  }
-};
-
-/// In pu.
-struct MachineSummary {
-  std::array<Extremes, kTerminalQuantityCount> extremes;
-  TerminalValues final_values{};
-
-  void add_row(const MachineObservation& row) {
-    final_values = compute_terminal_values_pu(row.voltage_pu, row.active_power_pu, row.reactive_power_pu);
-    for (std::size_t index = 0; index < extremes.size(); ++index) extremes[index].add_value(final_values[index]);
-  }
-};
-
-/// One unit's mean active and reactive power in each bucket.
-using BucketPowers = std::array<std::vector<double>, 2>;
-
-MachineSummary summarise_machine(const StoredRun& run, int unit, const Buckets& buckets, BucketPowers& powers_pu) {
-  MachineSummary summary;
-  std::vector<double> row_counts(buckets.get_count());
-  powers_pu.fill(row_counts);
-  visit_rows<MachineObservation>(run.get_history(), unit, run.get_window(), [&](TimeNs time_ns, const auto& row) {
-    summary.add_row(row);
-    const std::size_t bucket = buckets.get_index(time_ns);
-    ++row_counts[bucket];
-    powers_pu[0][bucket] += row.active_power_pu;
-    powers_pu[1][bucket] += row.reactive_power_pu;
-  });
-  for (std::vector<double>& sums : powers_pu) std::ranges::transform(sums, row_counts, sums.begin(), std::divides());
-  return summary;
-}
-
-void add_power_charts(const PlantConfig& plant, const Buckets& buckets, std::span<const BucketPowers> powers_pu,
+void add_power_charts(const PlantConfig& plant, const Buckets& buckets, std::span<const MachineSummary> machines,
                       HtmlPage& page) {
   const bool has_ratings = plant.units.front().generator.rating_mva > 0;
   for (std::size_t index = 0;
        const auto& [name, unit_name] : {std::pair("active power", "MW"), {"reactive power", "Mvar"}}) {
     std::vector<double> sums(buckets.get_count());
-    for (std::size_t unit = 0; unit < powers_pu.size(); ++unit) {
+    for (std::size_t unit = 0; unit < machines.size(); ++unit) {
       const double weight = has_ratings ? plant.units[unit].generator.rating_mva : 1.0 / plant.layout.unit_count;
-      for (std::size_t bucket = 0; bucket < sums.size(); ++bucket)
-        sums[bucket] += weight * powers_pu[unit][index][bucket];
+      for (std::size_t bucket = 0; const PowerBucket& power : machines[unit].powers)
+        sums[bucket++] += weight * (power.sums_pu[index] / power.row_count);
     }
     page.add_chart({.title = fmt::format("The station's {}", name),
                     .y_label = has_ratings ? unit_name : "pu",
@@ -71,32 +31,25 @@ void add_power_charts(const PlantConfig& plant, const Buckets& buckets, std::spa
 }
 
 /// Returns a chart with the lowest and the highest value of each bucket.
-Chart make_range_chart(std::string title, std::string unit, const Buckets& buckets,
-                       std::span<const Extremes> extremes) {
+Chart make_range_chart(std::string title, std::string unit, const Buckets& buckets, std::span<const GridBucket> grid,
+                       ValueRange GridBucket::*member) {
   Chart chart{.title = std::move(title),
               .y_label = std::move(unit),
               .x_values = buckets.make_centres_ms(),
               .series = {{"highest"}, {"lowest", {}, true}}};
-  for (const auto& [minimum, maximum] : extremes) {
+  for (const GridBucket& bucket : grid) {
+    const auto [minimum, maximum] = bucket.*member;
     chart.series[0].values.push_back(minimum <= maximum ? maximum : NAN);
     chart.series[1].values.push_back(minimum <= maximum ? minimum : NAN);
   }
   return chart;
 }
 
-void add_grid_charts(const StoredRun& run, const Buckets& buckets, HtmlPage& page) {
-  std::vector<Extremes> voltages_pu(buckets.get_count());
-  std::vector<Extremes> frequencies_hz(buckets.get_count());
-  BusVoltageReader bus(run, 0, run.get_window());
-  GridSourceCursor grid(run.get_scenario());
-  visit_rows<MachineObservation>(run.get_history(), 0, run.get_window(), [&](TimeNs time_ns, const auto& row) {
-    const std::size_t bucket = buckets.get_index(time_ns);
-    if (const auto voltage_pu = bus.read_voltage_pu(time_ns, row)) voltages_pu[bucket].add_value(*voltage_pu);
-    frequencies_hz[bucket].add_value(run.get_plant().frequency_hz * (1 + grid.read_source(time_ns).speed_deviation_pu));
-  });
-  page.add_chart(make_range_chart("High-voltage bus", "pu", buckets, voltages_pu));
+void add_grid_charts(const StoredRun& run, const Overview& overview, const Buckets& buckets, HtmlPage& page) {
+  const std::vector<GridBucket> grid = summarise_grid(run, overview, buckets);
+  page.add_chart(make_range_chart("High-voltage bus", "pu", buckets, grid, &GridBucket::bus_voltage_pu));
   if (run.get_plant().grid.initial_speed_deviation_pu)
-    page.add_chart(make_range_chart("Grid frequency", "Hz", buckets, frequencies_hz));
+    page.add_chart(make_range_chart("Grid frequency", "Hz", buckets, grid, &GridBucket::frequency_hz));
 }
 
 std::vector<TableCell> make_machine_row(UnitId unit, const UnitConfig& config, const MachineSummary& summary) {
@@ -125,12 +78,11 @@ bool has_rating(const UnitConfig& unit) { return unit.generator.rating_mva > 0 |
 }  // namespace
 
 void add_machine_members(const StoredRun& run, nlohmann::ordered_json& report) {
+  const Overview overview = read_overview(run);
   for (int unit = 0; unit < run.get_layout().unit_count; ++unit) {
     const UnitConfig& config = run.get_plant().units[unit];
     if (!has_rating(config)) continue;
-    MachineSummary summary;
-    visit_rows<MachineObservation>(run.get_history(), unit, run.get_window(),
-                                   [&](TimeNs, const auto& row) { summary.add_row(row); });
+    const MachineSummary summary = summarise_machine(run, overview, unit, Buckets(run, overview.get_window(run), 1));
     nlohmann::ordered_json& terminal = report["units"][get_unit_name(unit)]["terminal"];
     const auto quantities = list_terminal_quantities(config.generator);
     for (std::size_t index = 0; index < quantities.size(); ++index) {
@@ -144,21 +96,21 @@ void add_machine_members(const StoredRun& run, nlohmann::ordered_json& report) {
   }
 }
 
-void add_machine_section(const StoredRun& run, int job_count, HtmlPage& page) {
+void add_machine_section(const StoredRun& run, const Overview& overview, int job_count, HtmlPage& page) {
   const PlantConfig& plant = run.get_plant();
   const auto is_detailed = [](const UnitConfig& unit) { return has_rating(unit) || unit.governor.enabled; };
   if (!run.get_scenario().grid_profile && std::ranges::none_of(plant.units, is_detailed)) return;
-  const Buckets buckets(run, run.get_window(), 2 * kBucketCount);
-  std::vector<BucketPowers> powers_pu(plant.units.size());
+  const Buckets buckets(run, overview.get_window(run), 2 * kBucketCount);
+  std::vector<MachineSummary> machines(plant.units.size());
   PageTable table{{"Unit", "Models", "Rating"}, std::vector<std::vector<TableCell>>(plant.units.size())};
   for (const TerminalQuantity& quantity : list_terminal_quantities({})) table.headings.emplace_back(quantity.title);
   run_parallel_tasks(plant.units.size(), job_count, [&](std::size_t unit) {
-    table.rows[unit] = make_machine_row(unit, plant.units[unit],
-                                        summarise_machine(run, static_cast<int>(unit), buckets, powers_pu[unit]));
+    machines[unit] = summarise_machine(run, overview, unit, buckets);
+    table.rows[unit] = make_machine_row(unit, plant.units[unit], machines[unit]);
   });
   page.add_heading("Machines and grid");
-  add_grid_charts(run, buckets, page);
-  add_power_charts(plant, buckets, powers_pu, page);
+  add_grid_charts(run, overview, buckets, page);
+  add_power_charts(plant, buckets, machines, page);
   page.add_paragraph("The lowest and highest values at each machine's terminal.");
   page.add_table(table);
 }

@@ -241,6 +241,11 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
   if (result.judged_from_ns == 0 && run.get_window().start_ns > 0) {
     notes.push_back("Judged while the plant ran, and then deleted: the history " +
                     describe_interval(0, run.get_window().start_ns));
+    const std::vector<TimeInterval> intervals = run.list_detailed_intervals();
+    std::vector<std::string> descriptions;
+    for (const auto& [start_ns, end_ns] : std::span(intervals).first(intervals.size() - 1))
+      descriptions.push_back(describe_interval(start_ns, end_ns));
+    add_list_note(notes, "Kept in full, around breaches and events", descriptions);
   }
   if (run.get_scenario().is_stopped_early && run.get_scenario().duration_ns < result.duration_ns) {
     notes.push_back("Because of --max-events, replay.toml repeats only the time " +

@@ -3,8 +3,8 @@
 #include "core/stop_signal.h"
 #include "operator/gateway/serving_gateway.h"
 #include "operator/plant/plant_directory.h"
-#include "operator/runner/history_checker.h"
 #include "operator/service/simulator_service.h"
+#include "simulator/runner/history_checker.h"
 
 // One run of a plant that keeps running, on one host or on several.
 

@@ -35,7 +35,7 @@ constexpr auto kRunEntries = std::to_array<std::string_view>(
 /// Returns whether a run gives this name to an element of one of its directories.
 bool is_written_by_run(const fs::path& path) {
   static const std::map<std::string, std::regex, std::less<>> kNamePatterns{
-      {"history", std::regex(R"((main-\d+\.segment(\.index)?|events-\d+\.toml|findings\.cbor)(\.tmp)?|)"
+      {"history", std::regex(R"((main-\d+\.segment(\.index)?|events-\d+\.toml|findings\.cbor|overview\.bin)(\.tmp)?|)"
                              R"(manifest\.json|manifest\.xxh128|details\.json|unfinished)")},
       {"captures", std::regex(R"((u\d+\.[csb]\d+|gateway\d+|archive\d+)-[ab]\.pcap|[ab]\.[\w.-]+-up\.pcap)")},
       {"nodes", std::regex(R"(run_id|u\d+\.[csb]\d+|gateway\d+|archive\d+)")},

@@ -12,6 +12,7 @@
 #include "history/run_origin.h"
 #include "nodes/factory/factory.h"
 #include "simulator/engine/task_placement.h"
+#include "simulator/runner/history_checker.h"
 #include "simulator/runner/network_monitor.h"
 #include "simulator/timeline/replay_log.h"
 #include "storage/data_directory.h"
@@ -99,6 +100,14 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   }
   std::set<NodeId> reported_nodes;
   RowWriteTimer row_timer;
+  HistoryOptions history_options = options.history;
+  const CheckHooks no_hooks;
+  std::optional<HistoryChecker> checker;
+  // The caller checks a recoverable history itself.
+  if (!history_options.is_recoverable) {
+    if (const auto schedule = plan_checks(scenario, options)) checker.emplace(plant, options, no_hooks, schedule);
+    if (!checker) history_options.retention_bytes = 0;
+  }
   NetworkMonitor network_monitor(plant, flows, options);
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_lans(control);
@@ -114,6 +123,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
     }
     network_monitor.collect_events();
     options.simulation.on_cycle(control);
+    if (checker) checker->advance(control);
     row_timer.write_old_rows(control);
     if (options.is_interrupted(control.get_time_ns())) control.request_stop();
   };
@@ -122,11 +132,12 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
       event.start_ns = std::min(control.get_time_ns(), scenario.duration_ns);
       control.get_replay_log().append_event(event);
     }
+    if (checker) checker->finish(control, control.get_time_ns());
     network_monitor.finish(control, info.details);
     options.simulation.on_finish(control);
   };
 
-  HistoryWriter history(options.output_directory, plant.layout, options.history);
+  HistoryWriter history(options.output_directory, plant.layout, history_options);
   simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
     // The executor may fork, so it precedes every thread. They work while the simulation is constructed.
     std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);

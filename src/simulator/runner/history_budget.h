@@ -1,0 +1,25 @@
+#pragma once
+
+#include "simulator/runner/runner.h"
+
+namespace peerex {
+
+/// Returns the size of a healthy plant's history for one second of plant time.
+[[nodiscard]] double estimate_history_bytes_per_s(const PlantConfig& plant);
+
+/// How a run with a fixed duration keeps its history within a limit. The times depend on nothing but the plant and
+/// that limit, so a resumed run makes the checks of an uninterrupted one.
+struct CheckSchedule {
+  /// Retention keeps or deletes whole segments.
+  TimeNs segment_ns = 0;
+  TimeNs check_interval_ns = 0;
+};
+
+/// Returns nullopt if the whole history fits within options.history.retention_bytes, or that is 0.
+[[nodiscard]] std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options);
+
+/// Returns the bytes that the checkpoints of each station may take. Throws InputError if the disk of the output
+/// directory, which need not exist, cannot hold the run.
+[[nodiscard]] std::uint64_t divide_disk_space(const Scenario& scenario, const RunOptions& options);
+
+}  // namespace peerex

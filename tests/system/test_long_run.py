@@ -1,0 +1,88 @@
+"""A run whose history exceeds --history-mib is checked as it goes, and keeps what its report needs."""
+
+import csv
+import json
+import re
+import select
+import shutil
+import signal
+from pathlib import Path
+
+from background import read_report, start_peerex, wait_for_exit
+from program import run_peerex, write_scenario
+
+# One unit writes about 14 MiB in this time. The breach is long before the history that 4 MiB can hold.
+SCENARIO = """
+duration_ms = 70000
+plant.unit_count = 1
+operators.rate_per_s = 2
+[[event]]
+at_ms = 3000
+type = "crash"
+target = "u01.c*"
+duration_ms = 100
+[[event]]
+at_ms = 15000
+type = "grid_fault"
+duration_ms = 50
+reactance_pu = 0.1
+"""
+OPTIONS = ["--runtime", "inprocess", "--jobs", 1]
+
+
+def export_rows(run_directory, table, *options):
+    return list(csv.DictReader(run_peerex("export", run_directory, table, *options).stdout.splitlines()))
+
+
+def read_voltage_chart(run_directory):
+    """Returns the times and voltages of the chart of the whole run."""
+    page = Path(run_directory, "report.html").read_text()
+    text = re.search(r'Voltage against the twin.*?<script type="application/json">(.*?)</script>', page, re.DOTALL)[1]
+    chart = json.loads(text)
+    return chart["xValues"], chart["series"][0]["values"]
+
+
+def test_verdict_digest_and_charts_cover_the_deleted_history():
+    scenario = write_scenario(SCENARIO)
+    run_peerex("run", scenario, "--output", "whole", *OPTIONS, expected_status=1)
+    result = run_peerex("run", scenario, "--output", "run", "--history-mib", 4, *OPTIONS, expected_status=1)
+    assert "the verdict is now outside" in result.stderr and "Kept in full" in result.stdout
+    whole, report = read_report("whole"), read_report("run")
+    for key in ("digest", "verdict", "metrics", "events", "rejoins"):
+        assert report[key] == whole[key], key
+    for name, promise in whole["promises"].items():
+        for key in promise.keys() - {"check_count"}:
+            assert report["promises"][name][key] == promise[key], (name, key)
+    assert sum(path.stat().st_size for path in Path("run/history").glob("*.segment")) < 9 << 20
+
+    for table in ("bridges", "machines", "alarms", "setpoints"):
+        window = ["--from-ms", 2600, "--to-ms", 4500]
+        assert export_rows("run", table, *window) == export_rows("whole", table, *window) != []
+    assert export_rows("run", "machines", "--from-ms", 9000, "--to-ms", 10000) == []
+    assert "Close view" in Path("run/report.html").read_text()
+
+    times_ms, voltages_pu = read_voltage_chart("run")
+    expected_voltages_pu = read_voltage_chart("whole")[1]
+    assert times_ms[0] < 200 and max(later - earlier for earlier, later in zip(times_ms, times_ms[1:])) < 500
+    assert (min(voltages_pu), max(voltages_pu)) == (min(expected_voltages_pu), max(expected_voltages_pu))
+
+    run_peerex("check", "run", expected_status=1)
+    assert not Path("run/original.report.json").exists()
+    Path("run/history/overview.bin").write_bytes(b"")
+    assert "overview.bin" in run_peerex("check", "run", expected_status=3).stdout
+
+
+def test_run_that_the_disk_cannot_hold_is_refused():
+    free_mib = shutil.disk_usage(".").free >> 20
+    scenario = write_scenario("duration_ms = 1e10")
+    result = run_peerex("run", scenario, "--output", "run", "--history-mib", 2 * free_mib, expected_status=2)
+    assert "lower --history-mib" in result.stderr and not Path("run").exists()
+
+
+def test_log_file_shows_the_time_left():
+    scenario = write_scenario("duration_ms = 3600000\nplant.unit_count = 1")
+    with start_peerex("run", scenario, "--output", "run", "--speed", 0.5, *OPTIONS) as process:
+        assert select.select([process.stdout], [], [], 120)[0]
+        assert re.fullmatch(r"\d+ of 3600000 plant ms, about (\d+ h )?\d+ min left\n", process.stdout.readline())
+        process.send_signal(signal.SIGINT)
+        wait_for_exit(process, 3)
