@@ -5,6 +5,7 @@
 #include "checker/metric_table.h"
 #include "checker/open_loop.h"
 #include "checker/stability.h"
+#include "core/error.h"
 #include "core/parallel_tasks.h"
 #include "history/run_info.h"
 
@@ -245,10 +246,8 @@ bool Assessment::has_safety_violation() const {
   return std::ranges::any_of(promises, [](const PromiseResult& result) { return result.safety_violation_count > 0; });
 }
 
-void mark_interrupted(CheckResult& result, TimeNs planned_duration_ns) {
+void mark_undecided(CheckResult& result, const std::string& message) {
   if (result.verdict == Verdict::kNoVerdict) return;
-  const std::string message =
-      fmt::format("{} at {} of {} ms", kInterruptedText, to_ms(result.duration_ns), to_ms(planned_duration_ns));
   const auto mark_assessment = [&](Assessment& assessment, const std::string& name) {
     assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
     for (PromiseResult& promise : assessment.promises) {
@@ -273,6 +272,10 @@ CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
                       std::span<const StabilityResult> stability_results) {
   try {
     StoredRun run(run_directory);
+    if (const std::string& original = run.get_info().replayed_run; !original.empty()) {
+      throw InputError("{} holds a replayed window, which has no verdict of its own; check the original run, {}",
+                       run_directory.string(), original);
+    }
     // The report quotes the details, so they are evidence too.
     std::ignore = run.read_details();
     std::ignore = run.read_overview();
@@ -280,7 +283,8 @@ CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
     CheckResult result = findings.empty() ? check_stored_run(run, job_count, nullptr, stability_results)
                                           : extend_stored_findings(run, findings, job_count, stability_results);
     if (const TimeNs planned_ns = run.get_info().planned_duration_ns; planned_ns != 0)
-      mark_interrupted(result, planned_ns);
+      mark_undecided(result,
+                     fmt::format("{} at {} of {} ms", kInterruptedText, to_ms(result.duration_ns), to_ms(planned_ns)));
     return result;
   } catch (const EvidenceError& error) {
     return make_no_verdict_result(error.what());

@@ -15,8 +15,8 @@ inline constexpr std::string_view kInterruptedText = "the run was interrupted";
 /// Judges a finished run from its replay.toml, history and record files, on up to `job_count` threads. It writes
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict,
 /// and an interrupted run at least Verdict::kUndecided.
-/// It loads no plug-in. Unless the plant's are loaded, `stability_results` must be the run's own
-/// plugin_stability_results.
+/// Throws InputError for the output of `peerex replay`. It loads no plug-in. Unless the plant's are loaded,
+/// `stability_results` must be the run's own plugin_stability_results.
 [[nodiscard]] CheckResult check_run(const std::filesystem::path& run_directory, int job_count,
                                     std::span<const StabilityResult> stability_results = {});
 
@@ -26,7 +26,7 @@ inline constexpr std::string_view kInterruptedText = "the run was interrupted";
                                            std::span<const StabilityResult> stability_results = {});
 
 /// Makes each promise of the plant and of its units at least Verdict::kUndecided.
-void mark_interrupted(CheckResult& result, TimeNs planned_duration_ns);
+void mark_undecided(CheckResult& result, const std::string& message);
 
 [[nodiscard]] CheckResult make_no_verdict_result(std::string evidence_error);
 

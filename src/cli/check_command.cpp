@@ -19,24 +19,7 @@ class CheckCommand : public Subcommand {
     options.push_back(make_jobs_option(job_count_));
   }
 
-  int run_command() override {
-    const PlantDirectory plant(run_directory_);
-    // Only a killed plant is waited for: an `up` can follow a `down` at once, and move the run.
-    if (plant.is_running() && (plant.is_running(kLockTimeout) || !has_unfinished_history(run_directory_)))
-      throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory_.string());
-    if (is_cascade_directory(run_directory_)) {
-      const CascadeReport report = check_cascade(run_directory_, job_count_);
-      refresh_report_texts(run_directory_, report.format_reports(), report.get_verdict());
-      fmt::print("{}", report.format_summary(isatty(STDOUT_FILENO) != 0));
-      return get_exit_status(report.get_verdict());
-    }
-    require_run_directory(run_directory_);
-    const auto [result, wall_s, is_report_partly_compared, report_text] = check_run_again(run_directory_, job_count_);
-    if (is_report_partly_compared)
-      fmt::print("An earlier version wrote report.json; only its digest and verdict were compared.\n");
-    fmt::print("{}", format_summary(run_directory_, result, wall_s, isatty(STDOUT_FILENO) != 0));
-    return get_exit_status(result.verdict);
-  }
+  int run_command() override { return check_run_directory(run_directory_, job_count_); }
 
  private:
   std::filesystem::path run_directory_;
@@ -46,4 +29,24 @@ class CheckCommand : public Subcommand {
 const CommandRegistration<CheckCommand> kRegistration("check", "Check a stored run again, record files included");
 
 }  // namespace
+
+int check_run_directory(const std::filesystem::path& run_directory, int job_count) {
+  const PlantDirectory plant(run_directory);
+  // Only a killed plant is waited for: an `up` can follow a `down` at once, and move the run.
+  if (plant.is_running() && (plant.is_running(kLockTimeout) || !has_unfinished_history(run_directory)))
+    throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
+  if (is_cascade_directory(run_directory)) {
+    const CascadeReport report = check_cascade(run_directory, job_count);
+    refresh_report_texts(run_directory, report.format_reports(), report.get_verdict());
+    fmt::print("{}", report.format_summary(isatty(STDOUT_FILENO) != 0));
+    return get_exit_status(report.get_verdict());
+  }
+  require_run_directory(run_directory);
+  const auto [result, wall_s, is_report_partly_compared, report_text] = check_run_again(run_directory, job_count);
+  if (is_report_partly_compared)
+    fmt::print("An earlier version wrote report.json; only its digest and verdict were compared.\n");
+  fmt::print("{}", format_summary(run_directory, result, wall_s, isatty(STDOUT_FILENO) != 0));
+  return get_exit_status(result.verdict);
+}
+
 }  // namespace peerex

@@ -5,24 +5,32 @@
 #include <chrono>
 
 #include "cli/progress_bar.h"
+#include "cli/stored_run_options.h"
 #include "cluster/launch/local_hosts.h"
 #include "cluster/recovery/host_run.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "core/stop_signal.h"
 #include "executor/realtime/realtime.h"
 #include "operator/runner/initial_state.h"
 #include "plugin/library.h"
 #include "report/report.h"
-#include "simulator/runner/history_budget.h"
+#include "simulator/runner/restore_point.h"
 
 namespace peerex {
 namespace {
 
 constexpr double kFirstProgressLineS = 10;
+/// The stations' checkpoints must have the same plant times, so wall time cannot choose them.
+constexpr TimeNs kCascadeCheckpointIntervalNs = 30 * kSecond;
+
+TimeNs get_end_ns(const Scenario& scenario, const RunOptions& options) {
+  return options.replay ? options.replay->window.end_ns : scenario.duration_ns;
+}
 
 CheckResult run_with_progress(const Scenario& scenario, RunOptions options, HostNetwork* network) {
   // The log of a plant that keeps running needs no progress.
-  ProgressBar progress(to_ms(scenario.duration_ns), "plant ms",
+  ProgressBar progress(to_ms(get_end_ns(scenario, options)), "plant ms",
                        options.history.is_recoverable ? HUGE_VAL : kFirstProgressLineS);
   if (options.runtime == Runtime::kRealtime) {
     CheckResult result = run_realtime_scenario(scenario, options, network,
@@ -39,20 +47,55 @@ CheckResult run_with_progress(const Scenario& scenario, RunOptions options, Host
 
 class RunCommand : public Subcommand {
  public:
-  void add_options(std::vector<Option>& options) override { arguments_.add_options(options); }
+  void add_options(std::vector<Option>& options) override {
+    arguments_.add_options(options);
+    options.push_back({"--resume", &is_resumed_, "Continue the run that the directory holds, if any"});
+    options.push_back({.name = "--checkpoint-interval-ms",
+                       .destination = &checkpoint_interval_ms_,
+                       .description = "Plant time between checkpoints (default: about 15 s of wall time)",
+                       .range = Range{1, 1e12}});
+  }
+
   int run_command() override {
     const Scenario scenario = arguments_.load_scenario();
     RunOptions options = arguments_.get_run_options();
-    std::ignore = divide_disk_space(scenario, options);
+    set_checkpoint_options(scenario, options);
+    if (is_resumed_ && !prepare_resume(scenario, options)) {
+      print_diagnostic("peerex: the run in {} has finished already\n", options.output_directory.string());
+      return check_run_directory(options.output_directory, options.job_count);
+    }
+    options.checkpoints.max_bytes = divide_disk_space(scenario, options);
+    if (is_resumed_) print_start_time(options);
     install_stop_handlers();
     options.is_interrupted = [](TimeNs) { return has_stop_signal(); };
     if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
-    if (scenario.plant.station_count > 1) return run_stations(scenario, options);
-    return run_and_report(scenario, options);
+    const int status =
+        scenario.plant.station_count > 1 ? run_stations(scenario, options) : run_and_report(scenario, options);
+    if (has_stop_signal() && !options.checkpoints.inputs.empty())
+      print_diagnostic("peerex: to continue, repeat the command with --resume, and without --force\n");
+    return status;
   }
 
  private:
+  void set_checkpoint_options(const Scenario& scenario, RunOptions& options) const {
+    if (is_resumed_ && options.existing_run == ExistingRun::kReplace)
+      throw InputError("--resume and --force exclude each other");
+    if (is_resumed_ && !options.captured_links.empty())
+      throw InputError(
+          "--resume cannot continue a capture; omit --capture, and use `peerex replay --capture` afterwards");
+    if (options.runtime == Runtime::kRealtime) {
+      if (is_resumed_ || checkpoint_interval_ms_)
+        throw InputError("--runtime realtime has no checkpoints; omit --resume and --checkpoint-interval-ms");
+      return;
+    }
+    options.checkpoints.inputs = format_run_inputs(scenario, options);
+    if (scenario.plant.station_count > 1) options.checkpoints.interval_ns = kCascadeCheckpointIntervalNs;
+    if (checkpoint_interval_ms_) options.checkpoints.interval_ns = from_ms(*checkpoint_interval_ms_);
+  }
+
   RunArguments arguments_;
+  bool is_resumed_ = false;
+  std::optional<double> checkpoint_interval_ms_;
 };
 
 const CommandRegistration<RunCommand> kRegistration("run", "Run a scenario and check every promise");
@@ -122,9 +165,16 @@ RunOptions RunArguments::get_run_options() const {
   return options;
 }
 
+void print_start_time(const RunOptions& options) {
+  if (options.restore_points.empty()) return print_diagnostic("peerex: no checkpoint is usable; computing from 0 ms\n");
+  print_diagnostic("peerex: continuing from the checkpoint at {} ms\n",
+                   to_ms(options.restore_points.front()->checkpoint->time_ns));
+}
+
 int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwork* network,
                  const std::string& run_description, bool is_local_host) {
-  std::optional<ProgressBar> progress(std::in_place, to_ms(scenario.duration_ns), "plant ms", kFirstProgressLineS);
+  std::optional<ProgressBar> progress(std::in_place, to_ms(get_end_ns(scenario, options)), "plant ms",
+                                      kFirstProgressLineS);
   const HostOutcome outcome = run_host_share(scenario, options,
                                              {network, run_description, isatty(STDOUT_FILENO) != 0,
                                               [&](TimeNs time_ns) { progress->set_progress(to_ms(time_ns)); }});

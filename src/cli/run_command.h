@@ -25,6 +25,9 @@ class RunArguments {
   int history_mib_ = 2048;
 };
 
+/// Tells the user from which plant time a resumed or replayed run starts.
+void print_start_time(const RunOptions& options);
+
 /// Runs the scenario with a progress bar, writes the reports, prints the summary and returns the exit status.
 /// `network` connects the hosts of a realtime run.
 [[nodiscard]] int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetwork* network = nullptr);

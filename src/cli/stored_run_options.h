@@ -9,4 +9,7 @@ namespace peerex {
 /// Throws InputError unless `run_directory` holds some file of a run, however damaged.
 void require_run_directory(const std::filesystem::path& run_directory);
 
+/// Checks a stored run or cascade again, prints its summary, and returns the exit status.
+[[nodiscard]] int check_run_directory(const std::filesystem::path& run_directory, int job_count);
+
 }  // namespace peerex

@@ -27,8 +27,6 @@ void copy_range(const FileDescriptor& source, const FileDescriptor& destination,
   write_at(destination, offset, bytes, "write a history segment");
 }
 
-std::string get_segment_name(std::uint64_t number) { return fmt::format("main-{:06}.segment", number); }
-
 void add_interval(std::vector<TimeInterval>& intervals, TimeInterval added) {
   std::erase_if(intervals, [&](const TimeInterval& other) {
     if (other.end_ns < added.start_ns || other.start_ns > added.end_ns) return false;
@@ -39,6 +37,8 @@ void add_interval(std::vector<TimeInterval>& intervals, TimeInterval added) {
 }
 
 }  // namespace
+
+std::string get_segment_name(std::uint64_t number) { return fmt::format("main-{:06}.segment", number); }
 
 HistoryContent SegmentCatalog::describe_content() const {
   HistoryContent content;

@@ -113,6 +113,7 @@ struct IndexRecord {
 
 [[nodiscard]] std::uint32_t compute_index_record_crc(const IndexRecord& record);
 [[nodiscard]] IndexRecord make_index_record(const BlockEntry& entry, TimeNs start_ns);
+[[nodiscard]] std::string get_segment_name(std::uint64_t number);
 [[nodiscard]] std::filesystem::path get_index_log_path(std::filesystem::path segment_path);
 
 [[nodiscard]] std::shared_ptr<const FileDescriptor> create_memory_file();

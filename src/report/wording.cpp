@@ -175,8 +175,9 @@ std::string describe_open_questions(const PromiseResult& result) {
 std::string describe_run(const StoredRun& run, double wall_s) {
   const RunInfo& info = run.get_info();
   return fmt::format("{:g} s of plant time in {:.2f} s; {} nodes in {} process{}; {} runtime, {} clock, seed {}",
-                     to_seconds(info.duration_ns), wall_s, run.get_layout().get_node_count(), info.process_count,
-                     info.process_count == 1 ? "" : "es", info.runtime, info.clock, run.get_scenario().seed);
+                     to_seconds(info.duration_ns - info.replay_start_ns), wall_s, run.get_layout().get_node_count(),
+                     info.process_count, info.process_count == 1 ? "" : "es", info.runtime, info.clock,
+                     run.get_scenario().seed);
 }
 
 std::string describe_figures(Promise promise, const CheckResult& result) {
@@ -238,7 +239,11 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
     notes.push_back("Not judged, because retention deleted its history: " +
                     describe_interval(0, result.judged_from_ns));
   }
-  if (result.judged_from_ns == 0 && run.get_window().start_ns > 0) {
+  if (const std::string& original = run.get_info().replayed_run; !original.empty()) {
+    notes.push_back(fmt::format(
+        "A replay: the history and the charts are {}. The verdicts and figures are those of the whole run in {}",
+        describe_interval(run.get_window().start_ns, run.get_window().end_ns), make_printable(original)));
+  } else if (result.judged_from_ns == 0 && run.get_window().start_ns > 0) {
     notes.push_back("Judged while the plant ran, and then deleted: the history " +
                     describe_interval(0, run.get_window().start_ns));
     const std::vector<TimeInterval> intervals = run.list_detailed_intervals();

@@ -9,14 +9,26 @@
 #include "cluster/remote/remote_nodes.h"
 #include "core/error.h"
 #include "core/error_description.h"
+#include "core/state_archive.h"
 #include "history/run_info.h"
 #include "report/cascade_report.h"
+#include "simulator/runner/restore_point.h"
 #include "simulator/timeline/replay_log.h"
 
 namespace peerex {
 namespace {
 
 double get_elapsed_s(TimeNs start_ns) { return static_cast<double>(read_monotonic_clock_ns() - start_ns) / kSecond; }
+
+constexpr const char* kExchangeSection = "exchange";
+
+/// Returns the last injection that the station had published before its checkpoint, if it starts from one.
+std::optional<StationInjection> find_restored_injection(const RunOptions& options, int station) {
+  if (options.restore_points.size() < 2) return std::nullopt;
+  StationInjection injection;
+  load_state_bytes(options.restore_points[station]->checkpoint->get_section(kExchangeSection), injection);
+  return injection;
+}
 
 struct ScriptedLoss : std::runtime_error {
   ScriptedLoss() : std::runtime_error("[station_loss_ms] ended its simulator") {}
@@ -36,6 +48,8 @@ class StationRun {
       // In one process, a plug-in's failure in a controller would end the simulator.
       if (scenario.plugin_checksums.empty()) options.runtime = Runtime::kInprocess;
       options.simulation.speed = 0;
+      // A resumed run has the original scenario, which lacks these events.
+      if (!text.empty()) options.checkpoints.inputs.clear();
     }
     add_hooks(options);
     std::optional<RemoteNodes> remote_nodes;
@@ -63,13 +77,21 @@ class StationRun {
   void add_hooks(RunOptions& options) {
     options.output_directory = get_execution_directory(context_.scenario, options.output_directory, context_.station);
     if (is_cascade_) {
-      options.existing_run = ExistingRun::kReplace;
+      options.existing_run = is_resumed(options) ? ExistingRun::kResume : ExistingRun::kReplace;
+      if (options.replay)
+        options.replay->source_directory = get_station_directory(options.replay->source_directory, context_.station);
+      options.checkpoints.add_sections = [this](Checkpoint& checkpoint) {
+        checkpoint.sections[kExchangeSection] = save_state_bytes(last_injection_);
+      };
       options.on_warning = [this, warn = options.on_warning](const std::string& text) {
         warn(get_station_name(context_.station) + ": " + text);
       };
     }
-    options.simulation.on_start = [this](SimulationControl& control) {
+    const std::optional<StationInjection> restored_injection = find_restored_injection(options, context_.station);
+    options.simulation.on_start = [this, restored_injection](SimulationControl& control) {
       replay_log_ = &control.get_replay_log();
+      // The next exchange needs the round of this one.
+      if (restored_injection) publish_injection(*restored_injection);
       if (is_cascade_) control.get_physics().set_exchange(std::bind_front(&StationRun::exchange_injections, this));
     };
     options.simulation.on_cycle = [this, stop = options.stop](SimulationControl& control) {
@@ -95,7 +117,7 @@ class StationRun {
   void exchange_injections(const StationInjection& own, std::span<StationInjection> injections) {
     log_events();
     check_scripted_loss(own.time_ns);
-    send_output(OutputType::kExchange, {reinterpret_cast<const char*>(&own), sizeof own});
+    publish_injection(own);
     if (own.time_ns == 0) return;
 
     const TimeNs start_ns = read_monotonic_clock_ns();
@@ -107,6 +129,11 @@ class StationRun {
       injections[station] = rounds_.front().injections[station].value_or(injections[station]);
     }
     rounds_.pop_front();
+  }
+
+  void publish_injection(const StationInjection& own) {
+    last_injection_ = own;
+    send_output(OutputType::kExchange, {reinterpret_cast<const char*>(&own), sizeof own});
   }
 
   /// Returns once a quorum has stored every unscripted event so far.
@@ -165,6 +192,7 @@ class StationRun {
   std::uint64_t logged_change_count_ = 0;
   /// Those that arrived before a confirmation.
   std::deque<SimulatorInput> rounds_;
+  StationInjection last_injection_;
   double wait_s_ = 0;
   double max_wait_s_ = 0;
 };
@@ -186,6 +214,17 @@ std::filesystem::path get_execution_directory(const Scenario& scenario, const st
 
 std::filesystem::path get_logged_events_path(const std::filesystem::path& run_directory, int station) {
   return run_directory / kRecoveryDirectory / fmt::format("events-{}.toml", get_station_name(station));
+}
+
+bool is_resumed(const RunOptions& options) { return !options.restore_points.empty() && !options.replay; }
+
+std::int64_t count_skipped_exchanges(const Scenario& scenario, const RunOptions& options) {
+  const TimeNs time_ns = find_restored_injection(options, 0).value_or(StationInjection()).time_ns;
+  for (int station = 1; station < std::ssize(options.restore_points); ++station) {
+    if (find_restored_injection(options, station).value().time_ns != time_ns)
+      throw StateError("the stations' checkpoints follow different exchanges");
+  }
+  return time_ns / get_exchange_interval_ns(scenario.plant);
 }
 
 StationInjection decode_exchange(std::string_view exchange) {

@@ -59,6 +59,10 @@ void execute_station(const StationContext& context, RunOptions options);
                                                             const std::filesystem::path& run_directory, int station);
 /// The file from which a recomputation reads the logged events.
 [[nodiscard]] std::filesystem::path get_logged_events_path(const std::filesystem::path& run_directory, int station);
+/// Returns whether the stations continue in their own directories, from options.restore_points.
+[[nodiscard]] bool is_resumed(const RunOptions& options);
+/// Returns the number of exchanges before the first one that stations with these options publish. Throws StateError.
+[[nodiscard]] std::int64_t count_skipped_exchanges(const Scenario& scenario, const RunOptions& options);
 /// `exchange` is the payload of OutputType::kExchange.
 [[nodiscard]] StationInjection decode_exchange(std::string_view exchange);
 /// Returns the time of the first exchange that a station with `exchange_count` of them has missed.

@@ -263,7 +263,8 @@ class HostRun final : RunActions {
   }
 
   void start_execution(int station, const StationAssignment& assignment) override {
-    if (assignment.execution > 0) directory_.keep_interrupted_execution(station);
+    // A resumed station is recomputed from the same checkpoint, which is in its directory.
+    if (assignment.execution > 0 && !is_resumed(options_)) directory_.keep_interrupted_execution(station);
     stations_.start_station(station, {assignment.execution, start_ns_}, assignment.events);
   }
 
@@ -309,6 +310,7 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
       network != nullptr ? network->get_placement() : make_single_host_placement(scenario.plant);
   const HostId self = network != nullptr ? network->get_own_id() : 0;
   validate_stations(scenario, options, placement);
+  const std::int64_t skipped_exchange_count = count_skipped_exchanges(scenario, options);
   // An unusable directory must be refused before the other hosts count on this one.
   ResumableDirectory directory(options.output_directory, scenario, options.existing_run,
                                compute_subject(placement, self, host_options.run_description));
@@ -343,8 +345,9 @@ HostOutcome run_host_share(const Scenario& scenario, const RunOptions& options, 
     const bool has_only_node_data = scenario.plant.station_count == 1 && !exists(options.output_directory / "history");
     if (state.assignments[station].host != self && !has_only_node_data) directory.keep_interrupted_execution(station);
   }
-  HostOutcome outcome =
-      report_outcome({scenario, options.output_directory, placement, self, wall_s, host_options.use_color}, state);
+  HostOutcome outcome = report_outcome(
+      {scenario, options.output_directory, placement, self, wall_s, host_options.use_color, skipped_exchange_count},
+      state);
   directory.mark_finished();
   if (network != nullptr) network->flush_messages();
   if (input_error && scenario.plant.station_count == 1) throw InputError("{}", *input_error);

@@ -33,6 +33,7 @@ ResumableDirectory::ResumableDirectory(std::filesystem::path path, const Scenari
       scenario_(scenario),
       agreement_file_{path_ / kRecoveryDirectory / "agreement", std::move(subject)},
       lock_(lock_output_directory(path_, kLockTimeout)) {
+  keeps_stations_ = policy == ExistingRun::kResume;
   const bool is_finished = exists(path_ / kRecoveryDirectory / kFinishedName);
   if (!is_finished && policy != ExistingRun::kReplace) stored_state_ = agreement_file_.load_state();
   if (stored_state_) {
@@ -55,7 +56,7 @@ bool ResumableDirectory::holds_run(std::uint64_t run_id) const {
 void ResumableDirectory::prepare_run(std::uint64_t run_id) {
   if (holds_run(run_id)) return;
   const std::filesystem::path id_path = path_ / kRecoveryDirectory / kRunIdName;
-  move_run_aside(path_, ExistingRun::kReplace, agreement_file_.path);
+  move_run_aside(path_, keeps_stations_ ? ExistingRun::kResume : ExistingRun::kReplace, agreement_file_.path);
   // A single station runs in this directory, and deletes them itself.
   if (scenario_.plant.station_count > 1) deletion_ = std::async(std::launch::async, delete_replaced_run, path_);
   create_durable_directories(id_path.parent_path());

@@ -37,6 +37,7 @@ class ResumableDirectory {
   std::optional<AcceptorState> stored_state_;
   /// The directory's run had finished, and is to be replaced.
   bool is_replaced_ = false;
+  bool keeps_stations_ = false;
   FileDescriptor lock_;
   std::future<void> deletion_;
 };

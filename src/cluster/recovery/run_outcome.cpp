@@ -21,7 +21,8 @@ StationSummary summarize_station(const OutcomeContext& context, const RunState& 
   if (result.failure.empty()) {
     summary = decode_summary(result);
   } else {
-    const double time_ms = to_ms(get_loss_time_ns(context.scenario, result.exchange_count));
+    const double time_ms =
+        to_ms(get_loss_time_ns(context.scenario, context.skipped_exchange_count + result.exchange_count));
     summary =
         summarize_unjudged_station(context.scenario.plant, fmt::format("lost at {} ms: {}", time_ms, result.failure));
     summary["lost_at_ms"] = time_ms;
@@ -39,7 +40,8 @@ HostOutcome write_cascade_reports(const OutcomeContext& context, const RunState&
     summaries.push_back(summarize_station(context, state, station));
     added_events += state.assignments[station].events;
     if (const StationResult& result = state.results[station]; !result.failure.empty())
-      replay.station_losses_ns[station] = get_loss_time_ns(context.scenario, result.exchange_count);
+      replay.station_losses_ns[station] =
+          get_loss_time_ns(context.scenario, context.skipped_exchange_count + result.exchange_count);
   }
   create_directories(get_station_directory(context.run_directory, 0).parent_path());
   replace_file(context.run_directory / "replay.toml", format_scenario(replay) + added_events);

@@ -20,6 +20,8 @@ struct OutcomeContext {
   HostId self = 0;
   double wall_s = 0;
   bool use_color = false;
+  /// See count_skipped_exchanges().
+  std::int64_t skipped_exchange_count = 0;
 };
 
 /// Requires state.has_ended(). Writes a cascade's merged reports on each host that was given a station.

@@ -25,6 +25,7 @@ constexpr TimeNs kMinCheckIntervalNs = 10 * kSecond;
 constexpr int kMaxRepetitionCount = 3;
 constexpr int kCpusPerJob = 4;
 constexpr int kCheckNiceValue = 5;
+constexpr int kMaxArenaTopBytes = 128 << 10;
 /// The time around a breach, or the start or end of an event, whose rows retention spares.
 constexpr TimeInterval kDetailOffsets{-500 * kMillisecond, 2 * kSecond};
 enum DetailPriority : std::uint8_t { kEventPriority = 1, kOutsidePriority, kFailPriority };
@@ -127,6 +128,8 @@ void HistoryChecker::keep_detail(HistoryWriter& history) const {
 }
 
 void HistoryChecker::start_check(SimulationControl& control, TimeNs end_ns) {
+  // malloc_trim() spares the top of each arena, and successive checks use different ones (journal/memory-growth.md).
+  for (const int parameter : {M_TRIM_THRESHOLD, M_TOP_PAD}) mallopt(parameter, kMaxArenaTopBytes);
   running_check_ = std::async(std::launch::async, [this, check = prepare_check(control, end_ns)]() mutable {
     set_allowed_cpus(cpus_);
     if (!schedule_) setpriority(PRIO_PROCESS, gettid(), kCheckNiceValue);

@@ -29,14 +29,15 @@ constexpr int kDeletionThreadCount = 4;
 /// replay.toml marks the directory as a run, so it is deleted last.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
-     "processes.json", "history", "captures", "nodes", "stations", kInitialStateDirectory, kReplacedRunDirectory,
-     kRecoveryDirectory, "replay.toml"});
+     "processes.json", "checkpoints", "history", "captures", "nodes", "stations", kInitialStateDirectory,
+     kReplacedRunDirectory, kRecoveryDirectory, "replay.toml"});
 
 /// Returns whether a run gives this name to an element of one of its directories.
 bool is_written_by_run(const fs::path& path) {
   static const std::map<std::string, std::regex, std::less<>> kNamePatterns{
       {"history", std::regex(R"((main-\d+\.segment(\.index)?|events-\d+\.toml|findings\.cbor|overview\.bin)(\.tmp)?|)"
                              R"(manifest\.json|manifest\.xxh128|details\.json|unfinished)")},
+      {"checkpoints", std::regex(R"(\d+\.checkpoint(\.tmp)?|contents|inputs\.toml)")},
       {"captures", std::regex(R"((u\d+\.[csb]\d+|gateway\d+|archive\d+)-[ab]\.pcap|[ab]\.[\w.-]+-up\.pcap)")},
       {"nodes", std::regex(R"(run_id|u\d+\.[csb]\d+|gateway\d+|archive\d+)")},
       {"stations", std::regex(R"(s\d+|summaries\.json)")},
@@ -45,15 +46,6 @@ bool is_written_by_run(const fs::path& path) {
       {std::string(kInitialStateDirectory), std::regex("nodes|operator")}};
   const auto pattern = kNamePatterns.find(path.parent_path().filename().string());
   return pattern != kNamePatterns.end() && std::regex_match(path.filename().string(), pattern->second);
-}
-
-std::vector<fs::path> list_run_files(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  if (!is_directory(directory)) return paths;
-  for (const fs::path& path : fs::directory_iterator(directory)) {
-    if (is_written_by_run(path)) paths.push_back(path);
-  }
-  return paths;
 }
 
 /// A user's scenario can be named replay.toml too. A run's is empty at first, and then has its history beside it.
@@ -92,6 +84,15 @@ void reject_plant_directory(const fs::path& directory) {
 
 }  // namespace
 
+std::vector<fs::path> list_run_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (!is_directory(directory)) return paths;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (is_written_by_run(path)) paths.push_back(path);
+  }
+  return paths;
+}
+
 FileDescriptor lock_output_directory(const std::filesystem::path& directory, std::chrono::milliseconds timeout) try {
   std::filesystem::create_directories(directory);
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
@@ -120,8 +121,8 @@ void check_run_directory(const std::filesystem::path& directory, ExistingRun pol
   }
   const bool has_run = holds_run(directory);
   if (has_run && policy == ExistingRun::kRefuse) {
-    throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it",
-                     directory.string());
+    throw InputError("output directory {} already holds a run; choose another, or pass --force to replace it{}",
+                     directory.string(), exists(directory / "checkpoints") ? ", or --resume to continue it" : "");
   }
   for (const std::string_view entry : kRunEntries) {
     if (entry == kRecoveryDirectory || (policy == ExistingRun::kKeepNodeData && entry == "nodes")) continue;
@@ -148,8 +149,11 @@ void move_run_aside(const std::filesystem::path& directory, ExistingRun policy,
     if (!has_free_space || error) remove_all(path);
   };
   for (const std::string_view entry : kRunEntries) {
+    // Only the entries that are files have an extension.
+    if (policy == ExistingRun::kResume && (!fs::path(entry).has_extension() || entry == "replay.toml")) continue;
     if (policy != ExistingRun::kKeepNodeData || entry != "nodes") remove_run_entry(directory / entry, remove_file);
   }
+  if (policy == ExistingRun::kResume) fs::remove(directory / "stations" / "summaries.json");
   if (is_regular_file(directory / kEarlierRunMarkerName) && fs::is_empty(directory / kEarlierRunMarkerName))
     fs::remove(directory / kEarlierRunMarkerName);
   const FileDescriptor marker = open_file(directory / "replay.toml", O_WRONLY | O_CREAT);

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <vector>
 
 #include "core/file.h"
 
@@ -13,6 +14,8 @@ enum class ExistingRun : std::uint8_t {
   kReplace,
   /// Keeps the nodes' data and deletes the rest of the run.
   kKeepNodeData,
+  /// Keeps the run, and deletes only its reports.
+  kResume,
   /// The caller has locked and prepared the directory, so claiming it does nothing.
   kClaimed,
 };
@@ -42,6 +45,9 @@ void check_run_directory(const std::filesystem::path& directory, ExistingRun pol
 void move_run_aside(const std::filesystem::path& directory, ExistingRun policy,
                     const std::filesystem::path& kept_path = {});
 void delete_replaced_run(const std::filesystem::path& directory);
+
+/// Returns the elements of one of a run's directories, such as `history`, that a run has written.
+[[nodiscard]] std::vector<std::filesystem::path> list_run_files(const std::filesystem::path& directory);
 
 /// Moves the run's files, except kRecoveryDirectory, to the new directory `destination`.
 void move_run_entries(const std::filesystem::path& directory, const std::filesystem::path& destination);

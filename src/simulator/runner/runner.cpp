@@ -12,8 +12,8 @@
 #include "history/run_origin.h"
 #include "nodes/factory/factory.h"
 #include "simulator/engine/task_placement.h"
-#include "simulator/runner/history_checker.h"
-#include "simulator/runner/network_monitor.h"
+#include "simulator/runner/checkpoint_writer.h"
+#include "simulator/runner/replay_result.h"
 #include "simulator/timeline/replay_log.h"
 #include "storage/data_directory.h"
 #include "storage/disk_error_log.h"
@@ -23,6 +23,8 @@ namespace {
 
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
+/// A replay has rows for this long on both sides of its window. The checker and the reports read a few of them.
+constexpr TimeNs kReplayMarginNs = 50 * kMillisecond;
 
 /// Limits the rows that SIGKILL can lose to those of the last two intervals.
 class RowWriteTimer {
@@ -67,8 +69,13 @@ std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenar
 }
 
 /// Returns the clean-up that is still in progress: the deletion of the replaced run and the destruction of the nodes.
-std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, const RunOptions& options) {
+std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, RunOptions options,
+                             const RestorePoint* start) {
   const PlantConfig& plant = scenario.plant;
+  if (start != nullptr) {
+    options.simulation.checkpoint = start->checkpoint;
+    options.history.position = &start->history;
+  }
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
   DiskErrorLog disk_errors(scenario.events);
   HostEnvironment environment{plant,
@@ -77,7 +84,8 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
                               options.create_node ? options.create_node : create_node,
                               get_initial_files,
                               &disk_errors};
-  const NewNodeDirectories node_directories(environment, options.is_remote_node);
+  std::optional<NewNodeDirectories> node_directories;
+  if (start == nullptr) node_directories.emplace(environment, options.is_remote_node);
   std::future<void> deletion;
   std::future<void> directories_finished;
 
@@ -103,12 +111,19 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   HistoryOptions history_options = options.history;
   const CheckHooks no_hooks;
   std::optional<HistoryChecker> checker;
-  // The caller checks a recoverable history itself.
-  if (!history_options.is_recoverable) {
+  if (options.replay) {
+    history_options.retention_bytes = 1;
+  } else if (!history_options.is_recoverable) {
+    // The caller checks a recoverable history itself.
     if (const auto schedule = plan_checks(scenario, options)) checker.emplace(plant, options, no_hooks, schedule);
     if (!checker) history_options.retention_bytes = 0;
   }
+  if (checker && start != nullptr) checker->set_state(start->checker.value());
   NetworkMonitor network_monitor(plant, flows, options);
+  std::optional<CheckpointWriter> checkpoints;
+  if (!options.checkpoints.inputs.empty())
+    checkpoints.emplace(options, network_monitor, checker ? &*checker : nullptr, start);
+  bool is_interrupted = false;
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_lans(control);
     directories_finished.get();
@@ -125,7 +140,11 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
     options.simulation.on_cycle(control);
     if (checker) checker->advance(control);
     row_timer.write_old_rows(control);
-    if (options.is_interrupted(control.get_time_ns())) control.request_stop();
+    if (is_interrupted) return;
+    is_interrupted = options.is_interrupted(control.get_time_ns());
+    if (checkpoints) checkpoints->advance(control, is_interrupted);
+    if (is_interrupted || (options.replay && control.get_time_ns() >= options.replay->window.end_ns + kReplayMarginNs))
+      control.request_stop();
   };
   simulation.on_finish = [&](SimulationControl& control) {
     for (Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes)) {
@@ -138,11 +157,13 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
   };
 
   HistoryWriter history(options.output_directory, plant.layout, history_options);
+  if (history_options.retention_bytes != 0 && !history_options.is_recoverable)
+    history.limit_deletion(options.replay ? options.replay->window.start_ns - kReplayMarginNs : 0);
   simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
     // The executor may fork, so it precedes every thread. They work while the simulation is constructed.
     std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
     directories_finished = std::async(std::launch::async, [&] {
-      node_directories.finish();
+      if (node_directories) node_directories->finish();
       deletion = std::async(std::launch::async, delete_replaced_run, options.output_directory);
     });
     network_monitor.start_analysis();
@@ -158,8 +179,13 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
         deletion.get();
       });
   info.duration_ns = result.duration_ns;
-  if (result.duration_ns < scenario.duration_ns && options.is_interrupted(result.duration_ns))
-    info.planned_duration_ns = scenario.duration_ns;
+  if (is_interrupted && result.duration_ns < scenario.duration_ns) info.planned_duration_ns = scenario.duration_ns;
+  if (options.replay) {
+    info.replayed_run = options.replay->source_directory;
+    info.replay_start_ns = options.replay->window.start_ns;
+    info.duration_ns = std::min(info.duration_ns, options.replay->window.end_ns);
+  }
+  if (start != nullptr) info.details["restored_from_ms"] = to_ms(start->checkpoint->time_ns);
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result.step_times);
   info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct},
@@ -173,6 +199,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, c
                                  {"retransmission_count", processes.retransmission_count}};
   }
   if (options.edit_run_info) options.edit_run_info(info);
+  if (checkpoints) checkpoints->finish();
   history.finish(std::move(info), options.job_count);
   return cleanup;
 }
@@ -217,11 +244,22 @@ CheckResult run_scenario(const Scenario& scenario, const RunOptions& options) {
   validate_run(scenario, options);
   const FileDescriptor lock = lock_run_directory(options.output_directory, options.existing_run);
   move_run_aside(options.output_directory, options.existing_run);
-  if (options.prepare_directory) options.prepare_directory();
+  const RestorePoint* const start =
+      options.restore_points.empty() ? nullptr
+                                     : options.restore_points.at(scenario.station ? scenario.station->index : 0).get();
+  if (options.existing_run == ExistingRun::kResume) {
+    check_invariant(start != nullptr, "a resumed run has a restore point");
+    rewind_run_directory(options.output_directory, *start);
+  } else if (options.prepare_directory) {
+    options.prepare_directory();
+  }
   const FlowTable flows = build_flow_table(scenario.plant);
-  std::future<void> cleanup = record_run(scenario, flows, options);
-  CheckResult result = check_run(options.output_directory, options.job_count);
+  std::future<void> cleanup = record_run(scenario, flows, options, start);
+  CheckResult result =
+      options.replay ? quote_original_result(options) : check_run(options.output_directory, options.job_count);
   if (options.on_result) options.on_result(result);
+  if (!options.checkpoints.inputs.empty() && result.duration_ns == scenario.duration_ns)
+    remove_unlisted_segments(options.output_directory);
   cleanup.get();
   return result;
 }

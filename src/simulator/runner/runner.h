@@ -13,6 +13,24 @@ namespace peerex {
 enum class Runtime : std::uint8_t { kLockstep, kInprocess, kRealtime };
 constexpr auto get_enum_names(Runtime) { return make_names("lockstep", "inprocess", "realtime"); }
 
+struct RestorePoint;
+
+struct CheckpointOptions {
+  /// The result of format_run_inputs(). If it is empty, the run saves no checkpoint.
+  std::string inputs;
+  /// In plant time. By default the interval follows from the wall time that a checkpoint takes.
+  std::optional<TimeNs> interval_ns;
+  /// See CheckpointDirectoryOptions.
+  std::uint64_t max_bytes = 0;
+  /// Optional; called while the plant stands still.
+  std::function<void(Checkpoint&)> add_sections;
+};
+
+struct ReplayRequest {
+  std::filesystem::path source_directory;
+  TimeInterval window;
+};
+
 struct RunOptions {
   std::filesystem::path output_directory;
   ExistingRun existing_run = ExistingRun::kRefuse;
@@ -23,6 +41,11 @@ struct RunOptions {
   /// Of the allowed CPUs, this many get no worker, because traffic between hosts needs them.
   int idle_cpu_count = 0;
   HistoryOptions history;
+  CheckpointOptions checkpoints;
+  /// Empty, or the state from which each station starts. Without `replay`, `existing_run` must be kResume.
+  std::vector<std::shared_ptr<const RestorePoint>> restore_points;
+  /// If set, the history has only this window, and the result is that of the original run.
+  std::optional<ReplayRequest> replay;
   /// Links whose frames are written to captures/NAME.pcap.
   std::vector<std::string> captured_links;
   /// The plant time that the captures cover; by default the whole run.
