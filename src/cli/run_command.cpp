@@ -66,7 +66,7 @@ class RunCommand : public Subcommand {
     }
     options.checkpoints.max_bytes = divide_disk_space(scenario, options);
     if (is_resumed_) print_start_time(options);
-    install_stop_handlers();
+    install_stop_handlers(true);
     options.is_interrupted = [](TimeNs) { return has_stop_signal(); };
     if (!scenario.initial_state.empty()) restore_initial_state(scenario, options);
     const int status =

@@ -174,10 +174,12 @@ std::string describe_open_questions(const PromiseResult& result) {
 
 std::string describe_run(const StoredRun& run, double wall_s) {
   const RunInfo& info = run.get_info();
-  return fmt::format("{:g} s of plant time in {:.2f} s; {} nodes in {} process{}; {} runtime, {} clock, seed {}",
-                     to_seconds(info.duration_ns - info.replay_start_ns), wall_s, run.get_layout().get_node_count(),
-                     info.process_count, info.process_count == 1 ? "" : "es", info.runtime, info.clock,
-                     run.get_scenario().seed);
+  const double restored_ms = nlohmann::json::parse(run.read_details().summary).value("restored_from_ms", 0.0);
+  const std::string restoration = restored_ms > 0 ? fmt::format(" from the checkpoint at {} ms", restored_ms) : "";
+  return fmt::format("{:g} s of plant time in {:.2f} s{}; {} nodes in {} process{}; {} runtime, {} clock, seed {}",
+                     to_seconds(info.duration_ns - info.replay_start_ns), wall_s, restoration,
+                     run.get_layout().get_node_count(), info.process_count, info.process_count == 1 ? "" : "es",
+                     info.runtime, info.clock, run.get_scenario().seed);
 }
 
 std::string describe_figures(Promise promise, const CheckResult& result) {

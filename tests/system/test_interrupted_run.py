@@ -58,6 +58,15 @@ def test_interrupted_run_reports_its_breach():
     assert read_report("run")["verdict"] == "outside"
 
 
+def test_later_second_signal_ends_the_run_at_once():
+    # At this speed the run first looks for a signal after a minute.
+    arguments = ["--output", "run", "--runtime", "inprocess", "--speed", 0.001]
+    with start_peerex("run", write_scenario(ENDLESS_SCENARIO), *arguments) as process:
+        wait_until(Path("run/history").exists)
+        wait_until(lambda: process.send_signal(signal.SIGINT) or process.poll())
+    assert process.returncode == -signal.SIGINT
+
+
 def test_interrupted_cascade_ends_all_stations_together():
     scenario = write_scenario("plant.station_count = 2\n" + ENDLESS_SCENARIO.split("[[event]]")[0])
     with start_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", "--jobs", 2) as process:

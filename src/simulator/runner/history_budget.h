@@ -15,7 +15,8 @@ struct CheckSchedule {
   TimeNs check_interval_ns = 0;
 };
 
-/// Returns nullopt if the whole history fits within options.history.retention_bytes, or that is 0.
+/// Returns nullopt if the run keeps its whole history: options.history.retention_bytes is 0 or suffices, or an archive
+/// is on another host.
 [[nodiscard]] std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options);
 
 /// Returns the bytes that the checkpoints of each station may take. Throws InputError if the disk of the output
