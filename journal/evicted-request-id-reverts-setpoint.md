@@ -24,3 +24,5 @@ each controller, which allocates no memory after its boot.
 
 **Test.** `tests/control_protocol/request_id_test.cpp` and `tests/system/test_expired_request_ids.py`. The latter has the
 undeclared retry as an expected failure.
+
+**Later.** `request-id-log.md` replaced these rules, and the test now passes.

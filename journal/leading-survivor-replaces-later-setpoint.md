@@ -58,3 +58,5 @@ its rejoin, if its peers stored which versions it has missed. The lower version 
 No request awaits those syncs; see also `setpoint-waits-for-other-gateways-disk.md`.
 
 **Test.** `tests/system/test_leading_versions.py`, with an expected failure for the open case.
+
+**Later.** `version-time-base.md` narrowed the open case to a clock error at the boot of both gateways.

@@ -1,4 +1,4 @@
-# The retry of an unknown result replaced a newer setpoint (partly open)
+# The retry of an unknown result replaced a newer setpoint
 
 **Found by** a model that tested the setpoint promises.
 
@@ -28,3 +28,5 @@ that would cover some more cases, but could give no guarantee either.
 
 **Test.** `RequestIds.DeclaredRetry*` in `tests/control_protocol/request_id_test.cpp`, and
 `tests/system/test_expired_request_ids.py`.
+
+**Later.** `request-id-log.md` replaced these rules, and the test now passes.

@@ -89,7 +89,8 @@ local MESSAGES = {
   alarm = {
     { 0, "uint64", "first_index" }, { 8, "uint64", "end_index" },
     { 16, "uint8", "kind", enumerate({ "new_events", "event_request", "event_reply", "active_alarm_request",
-      "active_alarm_reply", "log_request", "log_reply", "write_notices" }) },
+      "active_alarm_reply", "log_request", "log_reply", "write_notices", "id_log_request", "id_log_records",
+      "id_lookup", "id_lookup_reply", "version_clock" }) },
     { 17, "uint8", "is_last" }, { 24, "bytes", "items" },
   },
   record_trigger = { { 24, "bytes", "triggers" } },

@@ -39,28 +39,6 @@ bool may_inherit_full_table(const UnitEvidence& evidence) try {
   return true;
 }
 
-/// Returns the keys of the bindings in the unit's stores of the initial state, which not every run directory has.
-std::vector<std::uint64_t> read_initial_keys(const UnitEvidence& evidence) try {
-  constexpr std::size_t kFirstRecordOffset = 8192;
-  constexpr std::size_t kKeyOffset = 8;
-  constexpr std::size_t kVersionOffset = 24;
-  std::vector<std::uint64_t> keys;
-  for (const NodeId node : evidence.get_nodes(NodeRole::kController)) {
-    const std::optional<RunFile> store = evidence.station.run.open_node_file(
-        std::filesystem::path(kInitialStateDirectory) / "nodes" / evidence.get_node_name(node) / "setpoint.store");
-    if (!store) continue;
-    std::vector<std::byte> buffer(store->get_size());
-    const ByteView bytes = store->read_range(0, buffer).value_or(ByteView());
-    for (std::size_t offset = kFirstRecordOffset; offset + kRecordBytes <= bytes.size(); offset += kRecordBytes) {
-      if (load_value<std::uint64_t>(&bytes[offset + kVersionOffset]) != 0)
-        keys.push_back(load_value<std::uint64_t>(&bytes[offset + kKeyOffset]));
-    }
-  }
-  return keys;
-} catch (const std::system_error&) {
-  return {};
-}
-
 }  // namespace
 
 BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
@@ -91,12 +69,6 @@ BindingEvictions::BindingEvictions(const UnitEvidence& evidence) {
   std::ranges::sort(start_times_ns_);
   std::ranges::sort(end_times_ns_);
   std::ranges::sort(versions_);
-  initial_keys_ = read_initial_keys(evidence);
-  std::ranges::sort(initial_keys_);
-}
-
-bool BindingEvictions::was_bound_at_start(std::uint64_t request_key) const {
-  return std::ranges::binary_search(initial_keys_, request_key);
 }
 
 bool BindingEvictions::can_evict_in_interval(TimeInterval interval, bool precedes_evidence) const {

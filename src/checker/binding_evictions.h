@@ -9,13 +9,12 @@ class BindingEvictions {
  public:
   explicit BindingEvictions(const UnitEvidence& evidence);
 
+  [[nodiscard]] bool can_evict_any() const { return !start_times_ns_.empty(); }
   /// Returns whether enough ids can have been bound in `interval` to evict one that was bound at its start. A
   /// binding that `precedes_evidence` can have been the oldest of a full table by then.
   [[nodiscard]] bool can_evict_in_interval(TimeInterval interval, bool precedes_evidence) const;
   /// Returns whether, by `time_ns`, a table can have been full of versions of at least `version`.
   [[nodiscard]] bool can_evict_version(std::uint64_t version, TimeNs time_ns) const;
-  /// Returns whether a store in the run's initial state has the id. Always false if no table can have been full.
-  [[nodiscard]] bool was_bound_at_start(std::uint64_t request_key) const;
   [[nodiscard]] std::uint64_t get_highest_version() const { return versions_.empty() ? 0 : versions_.back(); }
 
  private:
@@ -23,8 +22,6 @@ class BindingEvictions {
   std::vector<TimeNs> start_times_ns_;
   std::vector<TimeNs> end_times_ns_;
   std::vector<std::uint64_t> versions_;
-  /// Sorted.
-  std::vector<std::uint64_t> initial_keys_;
 };
 
 }  // namespace peerex

@@ -14,6 +14,8 @@ inline constexpr Cycle kStartUpCycleCount = 2 * kRestartCycleCount;
 
 /// A request id counts as new once this many others have been sent to its unit since its first attempt.
 inline constexpr std::size_t kRememberedRequestCount = 16'384;
+/// The request ids of a station that its gateways must recognise: 24 hours at 20 a second.
+inline constexpr std::size_t kRecordedRequestCount = 1'728'000;
 
 /// The time constant with which the allowance for a grid event or a setpoint change decays.
 inline constexpr double kDecayTimeS = 1.5;

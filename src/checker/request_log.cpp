@@ -22,7 +22,9 @@ void set_queue_starts(std::span<RequestAttempt> attempts, RequestQueues& queues)
       queue.push_back({attempt.sent_ns, attempt.replied_ns});
       continue;
     }
-    std::erase_if(queue, [&](const TimeInterval& request) { return request.end_ns < attempt.replied_ns; });
+    // An unknown result is decided on arrival, but is sent only once the gateway has synced its id.
+    const TimeNs decision_ns = attempt.is_refused() ? attempt.replied_ns : attempt.sent_ns;
+    std::erase_if(queue, [&](const TimeInterval& request) { return request.end_ns < decision_ns; });
     if (queue.size() >= kQueueCapacity) attempt.queue_start_ns = queue[queue.size() - kQueueCapacity].start_ns;
   }
 }

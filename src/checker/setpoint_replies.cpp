@@ -4,9 +4,9 @@
 #include <unordered_map>
 
 #include "checker/binding_evictions.h"
-#include "checker/binding_partition.h"
 #include "checker/disk_losses.h"
 #include "checker/limits.h"
+#include "checker/request_groups.h"
 #include "config/schedule.h"
 #include "core/request_id.h"
 
@@ -47,38 +47,6 @@ bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& req
   return false;
 }
 
-/// The attempts of one request id that have the same mode and value. Each member is in the order of sending.
-struct RequestGroup {
-  const RequestAttempt* first = nullptr;
-  /// `first` if that was refused, and otherwise the first refusal for a reused id.
-  const RequestAttempt* refused = nullptr;
-  /// By version.
-  std::map<std::uint64_t, std::vector<const RequestAttempt*>> acknowledgements;
-};
-
-/// A client can repeat an id without limit, so a check of one attempt must not read all the others.
-struct IdAttempts : BindingAttempts {
-  /// By index in `attempts`: when that attempt and all earlier ones had ended.
-  std::vector<TimeNs> end_times_ns;
-  std::map<ContentKey, RequestGroup> groups;
-  ConflictIndex conflicts;
-
-  explicit IdAttempts(BindingAttempts binding) : BindingAttempts(std::move(binding)) {
-    for (const RequestAttempt* attempt : attempts) index_attempt(*attempt);
-  }
-
-  void index_attempt(const RequestAttempt& attempt) {
-    end_times_ns.push_back(std::max(attempt.replied_ns, end_times_ns.empty() ? 0 : end_times_ns.back()));
-    conflicts.add_attempt(attempt);
-    RequestGroup& group = groups[get_content_key(attempt)];
-    if (group.first == nullptr) group.first = &attempt;
-    if (group.refused == nullptr && attempt.is_refused() &&
-        (group.first == &attempt || attempt.reply.reason == ReplyReason::kRequestIdConflict))
-      group.refused = &attempt;
-    if (attempt.is_acknowledged()) group.acknowledgements[attempt.reply.version].push_back(&attempt);
-  }
-};
-
 class ReplyChecker {
  public:
   ReplyChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
@@ -89,19 +57,14 @@ class ReplyChecker {
         double_losses_(find_double_losses(evidence)),
         incomplete_tables_(find_incomplete_tables(evidence)),
         evictions_(evidence) {
-    std::unordered_map<std::uint64_t, std::vector<const RequestAttempt*>> attempts_by_key;
     for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-      attempts_by_key[attempt.request.request_key].push_back(&attempt);
+      attempts_by_id_[attempt.request.request_key].add_attempt(attempt);
       if (attempt.is_acknowledged()) acknowledgements_.push_back(&attempt);
     }
-    const EvictionRules rules{std::bind_front(&ReplyChecker::is_version_older, this),
-                              std::bind_front(&ReplyChecker::may_be_evicted, this),
-                              std::bind_front(&BindingEvictions::was_bound_at_start, &evictions_)};
-    for (const auto& [key, attempts] : attempts_by_key) {
-      for (BindingAttempts& binding : partition_by_binding(attempts, rules)) {
-        for (const RequestAttempt* attempt : binding.attempts) id_indices_[attempt] = attempts_by_id_.size();
-        attempts_by_id_.emplace_back(std::move(binding));
-      }
+    for (const std::vector<RequestAttempt>& attempts : evidence.station.attempts) attempt_count_ += attempts.size();
+    for (auto& [key, id] : attempts_by_id_) {
+      const RequestAttempt* const lowest = id.find_lowest_reply();
+      id.find_proofs(lowest != nullptr && is_version_older(lowest->reply.version, id.attempts.front()->sent_ns));
     }
     std::ranges::stable_sort(acknowledgements_, {}, &RequestAttempt::replied_ns);
     for (const RequestAttempt* attempt : acknowledgements_) {
@@ -122,6 +85,11 @@ class ReplyChecker {
 
   /// Requires the attempts in the order in which they were sent.
   void check_attempt(const RequestAttempt& attempt) {
+    if (attempt.request.kind == AttemptKind::kAbandoned) return;
+    if (attempt.is_acknowledged()) {
+      TimeNs& progress_ns = progress_times_ns_[attempt.gateway];
+      progress_ns = std::max(progress_ns, attempt.replied_ns);
+    }
     // An earlier check has judged a carried attempt.
     if ((attempt.has_reply() ? attempt.replied_ns : attempt.sent_ns) < evidence_.station.window.start_ns) {
       if (attempt.is_refused()) refused_attempts_.insert(&attempt);
@@ -138,9 +106,6 @@ class ReplyChecker {
       const auto end = std::ranges::lower_bound(acknowledgements, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
       if (end == acknowledgements.begin()) continue;
       was_acknowledged = true;
-      // After its eviction, an attempt with an unknown result can have bound the id to the other value.
-      if (attempt.reply.reason == ReplyReason::kRequestIdConflict && id.unconfirmed_rebindings.has_conflict(attempt))
-        break;
       // The first leaves the controllers the most time to copy the id, and the last the least time to lose it.
       check_retry(attempt, *acknowledgements.front());
       if (end - 1 != acknowledgements.begin()) check_retry(attempt, **(end - 1));
@@ -150,10 +115,13 @@ class ReplyChecker {
 
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
     // Only an attempt that precedes the history can have left an id expired, or bound to a value that no other has.
+    const bool is_expired = attempt.reply.reason == ReplyReason::kRequestIdExpired;
     const bool has_earlier_use =
-        evidence_.station.plant.timing.first_cycle != 0 && (attempt.reply.reason == ReplyReason::kRequestIdExpired ||
-                                                            attempt.reply.reason == ReplyReason::kRequestIdConflict);
-    const bool has_expired = attempt.reply.reason == ReplyReason::kRequestIdExpired && may_expire(attempt, id, group);
+        evidence_.station.plant.timing.first_cycle != 0
+            ? is_expired || attempt.reply.reason == ReplyReason::kRequestIdConflict
+            : is_expired && !was_acknowledged &&
+                  (evidence_.station.plant.has_used_disks || evidence_.station.window.start_ns > 0);
+    const bool has_expired = is_expired && may_expire(attempt, id, group);
     const bool is_reused =
         has_earlier_use || has_expired || (has_conflict && attempt.reply.reason == ReplyReason::kRequestIdConflict);
     if (!was_acknowledged && !id.proofs.empty() && !attempt.is_refused() && attempt.reply.version != 0)
@@ -184,7 +152,7 @@ class ReplyChecker {
   }
 
   [[nodiscard]] const IdAttempts& get_attempts_of_id(const RequestAttempt& attempt) const {
-    return attempts_by_id_[id_indices_.at(&attempt)];
+    return attempts_by_id_.at(attempt.request.request_key);
   }
 
   [[nodiscard]] bool is_version_older(std::uint64_t version, TimeNs sent_ns) const {
@@ -193,38 +161,69 @@ class ReplyChecker {
            (sent_ns >= evidence_.station.window.start_ns && version <= get_initial_version());
   }
 
-  [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt, const BindingAttempts& binding) const {
-    const TimeInterval interval{binding.start_ns, attempt.has_reply() ? attempt.replied_ns : get_reply_limit(attempt)};
-    // An eviction that is merely not disproved must not hide a loss with the disks.
-    return evictions_.can_evict_in_interval(interval, binding.precedes_evidence && !may_be_lost(attempt, binding));
+  [[nodiscard]] bool may_be_evicted(const RequestAttempt& attempt) const {
+    const IdAttempts& id = get_attempts_of_id(attempt);
+    const TimeNs end_ns = attempt.has_reply() ? attempt.replied_ns : get_reply_limit(attempt);
+    return evictions_.can_evict_in_interval({id.attempts.front()->sent_ns, end_ns}, !id.proofs.empty());
   }
 
-  /// Returns whether the disks can have lost `binding`, which precedes the evidence, since its last proof.
-  [[nodiscard]] bool may_be_lost(const RequestAttempt& attempt, const BindingAttempts& binding) const {
-    const auto later = std::ranges::lower_bound(binding.proofs, attempt.sent_ns, {}, &RequestAttempt::sent_ns);
-    return is_id_lost(later == binding.proofs.begin() ? **later : **(later - 1), attempt);
+  /// Returns whether the gateway of `attempt` can lack the record of an id that `proof` made or found.
+  [[nodiscard]] bool may_lack_record(const RequestAttempt& proof, const RequestAttempt& attempt) const {
+    if (attempt_count_ >= kRecordedRequestCount) return true;
+    const auto may_lack_own_copy = [&](NodeId gateway) {
+      return faults_.get_node(gateway).impaired.overlaps({proof.sent_ns, attempt.replied_ns}) ||
+             (gateway != proof.gateway &&
+              faults_.find_mutual_outages(gateway, proof.gateway).overlaps({proof.sent_ns, proof.replied_ns}));
+    };
+    const Layout& layout = evidence_.station.layout;
+    const NodeId peer =
+        layout.get_node(NodeRole::kGateway, kNoUnit, layout.gateway_count - 1 - layout.get_role_index(attempt.gateway));
+    const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
+    return may_lack_own_copy(attempt.gateway) &&
+           (may_lack_own_copy(peer) || faults_.find_mutual_outages(attempt.gateway, peer).overlaps(interval));
   }
 
-  [[nodiscard]] bool may_expire(const RequestAttempt& attempt, const IdAttempts& id, const RequestGroup& group) {
-    const std::uint32_t tag = attempt.request.version_tag;
-    if (attempt.request.kind != AttemptKind::kRetry) {
-      return may_be_retry(attempt.request.kind) && tag != 0 &&
-             evictions_.can_evict_version(expand_version_tag(tag, evictions_.get_highest_version()),
-                                          attempt.replied_ns);
+  /// Returns whether the unit can have a setpoint that a gateway did not know when the id was first `unknown`.
+  [[nodiscard]] bool may_be_superseded(const RequestAttempt& attempt, const IdAttempts& id) const {
+    if (id.first_unknown == nullptr || id.first_unknown->sent_ns >= attempt.replied_ns) return false;
+    if (id.first_unknown->reply.reason == ReplyReason::kRequestIdExpired) return true;
+    std::uint64_t known_version = std::numeric_limits<std::uint64_t>::max();
+    for (int index = 0; index < evidence_.station.layout.gateway_count; ++index) {
+      const NodeId gateway = evidence_.station.layout.get_node(NodeRole::kGateway, kNoUnit, index);
+      const RequestAttempt* const known = find_newest_acknowledgement(gateway, id.attempts.front()->sent_ns);
+      const bool is_kept =
+          known != nullptr && !faults_.get_node(gateway).crashed.overlaps({known->sent_ns, attempt.replied_ns});
+      known_version = std::min(known_version, is_kept ? known->reply.version : 0);
     }
-    for (const auto& [version, acknowledgements] : group.acknowledgements) {
-      const RequestAttempt& proof = *acknowledgements.front();
-      if (proof.replied_ns < attempt.sent_ns && !may_be_evicted(attempt, id) && !was_request_id_lost(proof, attempt) &&
-          !evidence_.is_erased(version, {proof.sent_ns, attempt.replied_ns}))
-        return false;
-    }
-    // Any three answers include two of these controllers, so their median is the version that the id names.
+    return !is_driven_by_quorum(attempt, [&](std::uint64_t version) { return version <= known_version; });
+  }
+
+  /// Any three answers include two of such controllers, so their median is a version that `accepts_version`.
+  [[nodiscard]] bool is_driven_by_quorum(const RequestAttempt& attempt, const auto& accepts_version) const {
     return std::ranges::count_if(evidence_.controllers, [&](const ControllerTrace& trace) {
              const auto span =
                  std::ranges::lower_bound(trace.driving_spans, attempt.replied_ns, {}, &DrivingSpan::end_ns);
              return span != trace.driving_spans.end() && span->start_ns <= attempt.sent_ns &&
-                    hash_version(span->setpoint.version) == tag;
-           }) < kQuorumSize;
+                    accepts_version(span->setpoint.version);
+           }) >= kQuorumSize;
+  }
+
+  [[nodiscard]] bool may_expire(const RequestAttempt& attempt, const IdAttempts& id, const RequestGroup& group) {
+    const std::uint32_t tag = attempt.request.version_tag;
+    if (id.attempts.front() != &attempt && may_be_evicted(attempt) && attempt.request.kind != AttemptKind::kRetry)
+      return true;
+    if (attempt.request.kind == AttemptKind::kRetriable && tag != 0 &&
+        evictions_.can_evict_version(expand_version_tag(tag, evictions_.get_highest_version()), attempt.replied_ns))
+      return true;
+    for (const auto& [version, acknowledgements] : group.acknowledgements) {
+      const RequestAttempt& proof = *acknowledgements.front();
+      if (proof.replied_ns < attempt.sent_ns && !may_be_evicted(attempt) && !was_request_id_lost(proof, attempt) &&
+          !evidence_.is_erased(version, {proof.sent_ns, attempt.replied_ns}))
+        return false;
+    }
+    if (attempt.request.kind == AttemptKind::kRetriable) return may_be_superseded(attempt, id);
+    return attempt.request.kind == AttemptKind::kRetry &&
+           !is_driven_by_quorum(attempt, [&](std::uint64_t version) { return hash_version(version) == tag; });
   }
 
   void count_result(const RequestAttempt& attempt) {
@@ -240,13 +239,14 @@ class ReplyChecker {
   }
 
   [[nodiscard]] bool is_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) const {
-    return double_losses_.overlaps({proof.sent_ns, attempt.replied_ns}) &&
-           is_request_id_lost(evidence_, proof, attempt);
+    return (double_losses_.overlaps({proof.sent_ns, attempt.replied_ns}) &&
+            is_request_id_lost(evidence_, proof, attempt)) ||
+           (may_be_evicted(attempt) && may_lack_record(proof, attempt));
   }
 
   /// An attempt that found the id lost has entered it anew, which the later attempts then find.
   [[nodiscard]] bool was_request_id_lost(const RequestAttempt& proof, const RequestAttempt& attempt) {
-    if (!double_losses_.overlaps({proof.sent_ns, kNever})) return false;
+    if (!double_losses_.overlaps({proof.sent_ns, kNever}) && !evictions_.can_evict_any()) return false;
     const auto [entry, is_new] = loss_times_ns_.try_emplace(&proof, kNever);
     if (is_new) {
       const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(proof).attempts;
@@ -261,11 +261,13 @@ class ReplyChecker {
   /// An id that was lost and then entered anew has two bindings. A controller that kept the first can bring it back.
   /// Returns whether `retry` has a version that is not new, of an id that had been entered anew by the time of `proof`.
   [[nodiscard]] bool returns_to_other_binding(const RequestAttempt& retry, const RequestAttempt& proof) {
-    if (double_losses_.empty() || retry.reply.version == 0 || retry.reply.version == proof.reply.version) return false;
+    if ((double_losses_.empty() && !evictions_.can_evict_any()) || retry.reply.version == 0 ||
+        retry.reply.version == proof.reply.version)
+      return false;
     const std::uint64_t first_version = std::min(retry.reply.version, proof.reply.version);
     const std::uint64_t second_version = std::max(retry.reply.version, proof.reply.version);
     const auto [entry, is_new] =
-        rebinding_times_ns_.try_emplace({id_indices_.at(&retry), first_version, second_version}, kNever);
+        rebinding_times_ns_.try_emplace({retry.request.request_key, first_version, second_version}, kNever);
     if (is_new) {
       const std::vector<const RequestAttempt*>& attempts = get_attempts_of_id(retry).attempts;
       const auto found = std::ranges::find_if(attempts, [&](const RequestAttempt* second) {
@@ -399,14 +401,19 @@ class ReplyChecker {
     return version;
   }
 
+  /// Of those that `gateway` had given by `time_ns`, returns the one that was sent last, or nullptr.
+  [[nodiscard]] const RequestAttempt* find_newest_acknowledgement(NodeId gateway, TimeNs time_ns) const {
+    const auto newest = newest_acknowledgements_.find(gateway);
+    if (newest == newest_acknowledgements_.end()) return nullptr;
+    const auto end = std::ranges::upper_bound(newest->second, time_ns, {}, &RequestAttempt::replied_ns);
+    return end != newest->second.begin() ? *(end - 1) : nullptr;
+  }
+
   /// After a fault, a gateway has rejoined for this unit once it has acknowledged a request that was sent since.
   [[nodiscard]] bool is_gateway_healthy(NodeId gateway, TimeInterval interval) const {
     if (!evidence_.get_unhealthy(gateway).overlaps(interval)) return true;
-    const auto newest = newest_acknowledgements_.find(gateway);
-    if (newest == newest_acknowledgements_.end()) return false;
-    const auto end = std::ranges::upper_bound(newest->second, interval.start_ns, {}, &RequestAttempt::replied_ns);
-    return end != newest->second.begin() &&
-           !faults_.get_node(gateway).faulted.overlaps({(*(end - 1))->sent_ns, interval.end_ns});
+    const RequestAttempt* const newest = find_newest_acknowledgement(gateway, interval.start_ns);
+    return newest != nullptr && !faults_.get_node(gateway).faulted.overlaps({newest->sent_ns, interval.end_ns});
   }
 
   /// A crash empties the gateway's queue without replies.
@@ -417,8 +424,13 @@ class ReplyChecker {
 
   void check_progress(const RequestAttempt& attempt) {
     if (was_queue_full(attempt)) return;
+    // An attempt that is still queued at the end has its full time from the acknowledgement of those before it.
+    const TimeNs queued_ns =
+        attempt.has_reply() ? 0 : std::max<TimeNs>(progress_times_ns_[attempt.gateway] - attempt.sent_ns, 0);
     const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt)};
-    if (interval.end_ns >= evidence_.station.window.end_ns || !is_gateway_healthy(attempt.gateway, interval)) return;
+    if (interval.end_ns + queued_ns >= evidence_.station.window.end_ns ||
+        !is_gateway_healthy(attempt.gateway, interval))
+      return;
     int healthy_count = 0;
     int able_count = 0;
     for (const NodeId node : evidence_.get_nodes(NodeRole::kController)) {
@@ -449,15 +461,18 @@ class ReplyChecker {
   IntervalSet double_losses_;
   IntervalSet incomplete_tables_;
   BindingEvictions evictions_;
-  /// An id that counted as new after its eviction has another element.
-  std::vector<IdAttempts> attempts_by_id_;
+  /// Of all units.
+  std::size_t attempt_count_ = 0;
+  /// By request key.
+  std::unordered_map<std::uint64_t, IdAttempts> attempts_by_id_;
   /// For each proof, when the first attempt was sent that can have found its id lost.
   std::unordered_map<const RequestAttempt*, TimeNs> loss_times_ns_;
-  /// For each id's index and two versions, when the first attempt was sent that can have bound it to the second anew.
-  std::map<std::tuple<std::size_t, std::uint64_t, std::uint64_t>, TimeNs> rebinding_times_ns_;
+  /// For each request key and two versions, when the first attempt was sent that can have bound it to the second anew.
+  std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>, TimeNs> rebinding_times_ns_;
   /// For each gateway, in reply order, the acknowledgements that were sent later than all those before.
   std::map<NodeId, std::vector<const RequestAttempt*>> newest_acknowledgements_;
-  std::unordered_map<const RequestAttempt*, std::size_t> id_indices_;
+  /// By gateway, the latest acknowledgement of the attempts that have been checked.
+  std::map<NodeId, TimeNs> progress_times_ns_;
   /// In reply order. highest_version_ is the maximum over the first acknowledged_count_ of them.
   std::vector<const RequestAttempt*> acknowledgements_;
   std::size_t acknowledged_count_ = 0;

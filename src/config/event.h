@@ -61,9 +61,9 @@ constexpr auto get_enum_names(SensorFaultMode) { return make_names("gain", "froz
 
 /// Whether a client may send its request id again. kListed: only if another event of the scenario has it.
 /// kImpossible: the client does not learn its request id, as with Modbus.
-enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible, kFirst, kRetry };
+enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible, kFirst, kRetry, kAbandoned };
 constexpr auto get_enum_names(RetryPolicy) {
-  return make_names("listed", "none", "possible", "impossible", "first", "retry");
+  return make_names("listed", "none", "possible", "impossible", "first", "retry", "abandoned");
 }
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;

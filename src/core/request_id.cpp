@@ -31,6 +31,10 @@ std::uint64_t expand_version_tag(VersionTag tag, std::uint64_t current_version) 
   return (limit - static_cast<VersionTag>(limit - tag) - 1) << kTagShift;
 }
 
+std::uint64_t round_down_to_tag(std::uint64_t version) {
+  return expand_version_tag(make_version_tag(version), version);
+}
+
 std::string make_request_id(std::uint64_t version, std::string_view unique_suffix) {
   return fmt::format("{}{}-{}", kPrefix, version, unique_suffix);
 }

@@ -17,6 +17,8 @@ using VersionTag = std::uint32_t;
 /// Returns the highest version with `tag` that is not far above `current_version`, rounded down to the resolution.
 /// Requires a tag other than 0.
 [[nodiscard]] std::uint64_t expand_version_tag(VersionTag tag, std::uint64_t current_version);
+/// Returns `version` rounded down to the resolution of a tag.
+[[nodiscard]] std::uint64_t round_down_to_tag(std::uint64_t version);
 
 /// Returns "px-VERSION-SUFFIX".
 [[nodiscard]] std::string make_request_id(std::uint64_t version, std::string_view unique_suffix);

@@ -32,6 +32,7 @@ enum class AttemptKind : std::uint8_t {
   kRead = 4,       ///< The attempt changes nothing: it asks for the setpoint in force.
   kFirst = 5,      ///< No earlier attempt with this request id has written anything. Retries may follow.
   kRetry = 6,      ///< An earlier attempt has ended, and this one must not replace a setpoint that is newer than that.
+  kAbandoned = 7,  ///< The attempt changes nothing: it reports that another one has been answered `unknown`.
 };
 
 [[nodiscard]] constexpr bool has_request_id(AttemptKind kind) {

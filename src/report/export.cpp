@@ -101,10 +101,12 @@ class TableExporter {
       const bool is_selected = matches_unit(request.unit) ||
                                (filter_.node == attempt.gateway && filter_.unit.value_or(request.unit) == request.unit);
       if (!is_selected || !filter_.window.contains(attempt.sent_ns)) continue;
+      const std::string_view reason = request.kind == AttemptKind::kAbandoned ? "abandoned"
+                                      : attempt.has_reply()                   ? get_name(attempt.reply.reason)
+                                                                              : missing_reply_reason;
       export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),
                  make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), attempt.reply.result, attempt.reply.version,
-                 request.mode, layout_.get_node_name(attempt.gateway),
-                 attempt.has_reply() ? get_name(attempt.reply.reason) : missing_reply_reason);
+                 request.mode, layout_.get_node_name(attempt.gateway), reason);
     }
   }
 

@@ -178,20 +178,25 @@ bool NodeStorage::has_overdue_write() const {
 }
 
 bool NodeStorage::merge_into_overdue_write() {
-  if (delivered_count_ + 1 != submitted_count_ || !is_request_before(queue_.counters->started_count, delivered_count_))
-    return false;
+  if (delivered_count_ + 1 != submitted_count_) return false;
   const QueuedRequest& request = queue_.get_request(delivered_count_);
-  QueuedRequest& overdue = queue_.get_request(delivered_count_ - 1);
-  if (queue_.get_path(request) != queue_.get_path(overdue) || request.file_offset != overdue.file_offset ||
-      request.data_size != overdue.data_size || request.defers_sync != overdue.defers_sync)
-    return false;
-  if (request.status == StorageStatus::kOk) {
-    std::ranges::copy(queue_.get_data(request), queue_.get_data(overdue).begin());
-    overdue.status = overdue.submitted_status = StorageStatus::kOk;
+  // Only the newest write of the file can take the data without a change of their order.
+  for (std::uint32_t number = delivered_count_; is_request_before(queue_.counters->started_count, number);) {
+    QueuedRequest& overdue = queue_.get_request(--number);
+    if (queue_.get_path(request) != queue_.get_path(overdue)) continue;
+    if (request.file_offset != overdue.file_offset || request.data_size != overdue.data_size ||
+        request.defers_sync != overdue.defers_sync)
+      return false;
+    if (request.status == StorageStatus::kOk) {
+      std::ranges::copy(queue_.get_data(request), queue_.get_data(overdue).begin());
+      overdue.status = overdue.submitted_status = StorageStatus::kOk;
+    }
+    const QueuedRequest& previous = queue_.get_request(delivered_count_ - 1);
+    arena_end_ = previous.data_offset + previous.data_size;
+    queue_.counters->submitted_count.store(--submitted_count_, std::memory_order_release);
+    return true;
   }
-  arena_end_ = overdue.data_offset + overdue.data_size;
-  queue_.counters->submitted_count.store(--submitted_count_, std::memory_order_release);
-  return true;
+  return false;
 }
 
 void NodeStorage::retire_delivered_requests() {

@@ -125,6 +125,17 @@ def check_targets(unit: UnitHistory, attempts: list[Attempt]) -> Iterator[Violat
                 previous_cycle, previous_version = cycle, version
 
 
+def is_superseded_retry(attempt: Attempt, attempts: list[Attempt]) -> bool:
+    """Returns whether the id has expired after an earlier `unknown`, and another request was written meanwhile."""
+    if attempt.reason != "request_id_expired":
+        return False
+    earlier = [other for other in attempts if other.sent_time < attempt.replied_time]
+    first_time = min((other.sent_time for other in earlier if other.request_id == attempt.request_id
+                      and other.result == "unknown" and other.reason != attempt.reason), default=math.inf)
+    return any(other.request_id != attempt.request_id and other.version and other.replied_time > first_time
+               for other in earlier)
+
+
 def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt]) -> Iterator[Violation]:
     values_by_id = defaultdict(set)
     for attempt in attempts:
@@ -133,7 +144,8 @@ def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt])
         end_us = min(attempt.replied_time, attempt.sent_time + REPLY_TIMEOUT_US)
         if (attempt.result == "acknowledged" or not is_valid_value(unit, attempt)
                 or len(values_by_id[attempt.request_id]) > 1 or end_us >= unit.run.duration_us
-                or attempt.sent_time < unit.get_time_us(unit.list_service_cycles().start)):
+                or attempt.sent_time < unit.get_time_us(unit.list_service_cycles().start)
+                or attempt.reason == "abandoned" or is_superseded_retry(attempt, attempts)):
             continue
         conditions = premise.get_conditions(attempt.sent_time, end_us)
         peer_count = sum(node in conditions.healthy_nodes and conditions.are_connected(node, attempt.gateway)
@@ -174,6 +186,7 @@ def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[A
     recorded = [parse_attempt(row) for row in unit.run.setpoints if row["unit"] == unit.name]
     unit_attempts = [attempt for attempt in client_attempts if attempt.unit == unit.name]
     yield from check_progress(unit, premise, recorded)
+    recorded = [attempt for attempt in recorded if attempt.reason != "abandoned"]
     yield from check_recorded_replies(unit.run.setpoints, unit_attempts)
     acknowledgements = {encode_value(item.value_pu): item for item in sorted(
         recorded, key=lambda item: item.replied_time, reverse=True) if item.version is not None}

@@ -391,25 +391,65 @@ TEST(Setpoint, RequiresTheRefusalOfAMagnitudeBelowTheMinimum) {
   }
 }
 
-TEST(Setpoint, PermitsASecondVersionOnlyAfterEnoughBoundIdsAndNeverRequiresOne) {
+/// Adds the request "first" at 50 ms with version 7, and then more ids than a table holds, which are bound or invalid.
+void add_many_ids(SyntheticRun& run, bool are_bound) {
+  add_applied_request(run, "first", 50, 1.001, 7);
+  for (int index = 0; index < 16'400; ++index) {
+    run.add_request(std::to_string(index), 100 + 1e-4 * index, are_bound ? 1.002 : 9,
+                    are_bound ? kAcknowledged : kRefused, are_bound ? 101 + index : 0);
+  }
+  run.edit_rows<ClientReply>("gateway1", 100, 120, [](ClientReply& reply) {
+    if (reply.result == kRefused) reply.reason = ReplyReason::kInvalidValue;
+  });
+  if (are_bound) run.set_target("", 103, 16'500, 1.002);
+}
+
+void add_expired_request(SyntheticRun& run, std::string_view request_id, double sent_ms) {
+  run.add_request(request_id, sent_ms, 1.001, kUnknown, 0);
+  run.edit_rows<ClientReply>("gateway1", sent_ms, sent_ms + 20,
+                             [](ClientReply& reply) { reply.reason = ReplyReason::kRequestIdExpired; });
+}
+
+TEST(Setpoint, PermitsNoSecondVersionAfterAnEviction) {
   for (const bool are_bound : {false, true}) {
     for (const std::uint64_t retry_version : {7, 30'000}) {
       SyntheticRun run;
-      add_applied_request(run, "first", 50, 1.001, 7);
-      for (int index = 0; index < 16'400; ++index) {
-        run.add_request(std::to_string(index), 100 + 1e-4 * index, are_bound ? 1.002 : 9,
-                        are_bound ? kAcknowledged : kRefused, are_bound ? 101 + index : 0);
-      }
-      run.edit_rows<ClientReply>("gateway1", 100, 120, [](ClientReply& reply) {
-        if (reply.result == kRefused) reply.reason = ReplyReason::kInvalidValue;
-      });
-      if (are_bound) run.set_target("", 103, 16'500, 1.002);
+      add_many_ids(run, are_bound);
       run.add_request("first", 200, 1.001, kAcknowledged, retry_version);
-      if (retry_version != 7) run.set_target("", 203, retry_version, 1.001);
-      if (are_bound || retry_version == 7) {
+      if (retry_version == 7) {
         expect_violations(run, {});
       } else {
+        run.set_target("", 203, retry_version, 1.001);
         expect_violations(run, {"setpoint retry_changed_version fail"});
+      }
+    }
+  }
+}
+
+TEST(Setpoint, PermitsTheExpiryOfAnAcknowledgedIdOnlyAfterEnoughBoundIds) {
+  for (const bool are_bound : {false, true}) {
+    SyntheticRun run;
+    add_many_ids(run, are_bound);
+    add_expired_request(run, "first", 200);
+    if (are_bound) {
+      expect_violations(run, {});
+    } else {
+      expect_violations(run, {"setpoint not_acknowledged fail"});
+    }
+  }
+}
+
+TEST(Setpoint, PermitsTheExpiryOfAnUndeclaredAttemptOnlyAfterAnUnknownOneAndANewerSetpoint) {
+  for (const bool has_unknown_attempt : {false, true}) {
+    for (const bool has_newer_setpoint : {false, true}) {
+      SyntheticRun run("[[event]]\nat_ms = 45\ntype = 'isolate'\ntarget = 'gateway1'\nduration_ms = 10");
+      if (has_unknown_attempt) run.add_request("first", 50, 1.001, kUnknown, 0);
+      if (has_newer_setpoint) add_applied_request(run, "newer", 250, 1.002, 7);
+      add_expired_request(run, "first", 300);
+      if (has_unknown_attempt && has_newer_setpoint) {
+        expect_violations(run, {});
+      } else {
+        expect_violations(run, {"setpoint not_acknowledged fail"});
       }
     }
   }

@@ -69,6 +69,7 @@ TEST(RequestIds, DeclaredRetryOfABoundIdKeepsItsVersion) {
 TEST(RequestIds, DeclaredRetryOfABindingThatLeadsPlantTimeDoesNotReplaceANewerSetpoint) {
   // Only c4 accepts the binding of "old", and the read of "new" misses c4. The seed decides which version is higher.
   const EventList events{make_event(20, "clock_error", "u01.*", 200, "offset_us = 5000000"),
+                         make_event(25, "crash", "gateway?", 5),
                          make_request(150, 1.001, "initial"),
                          make_event(598, "isolate", "gateway2", 250, "from = 'u01.c1'"),
                          make_request(600, 1.002, "old", 2) + ", retries = 'first'",
@@ -88,6 +89,15 @@ TEST(RequestIds, DeclaredRetryWritesAnUnwrittenBindingWhileTheUnitHasTheVersionT
     EXPECT_EQ(run.get_results().back(), "acknowledged");
     EXPECT_THAT(run.get_final_setpoints(), Each(1.001));
   }
+}
+
+TEST(RequestIds, RequestsThatAreStillQueuedAtTheEndAreNoBreach) {
+  EventList events;
+  for (int index = 0; index < 128; ++index)
+    events.push_back(make_request(20, 1.0, std::to_string(index)) + ", retries = 'possible'");
+  const UnitRun run(140, events);
+  ASSERT_EQ(run.get_attempts().back().replied_ns, kNever);
+  EXPECT_NE(run.get_verdict(Promise::kSetpoint), Verdict::kFail);
 }
 
 TEST(RequestIds, RequestThatWaitsForSlowSyncsAtTheEndIsNoBreach) {

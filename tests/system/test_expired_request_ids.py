@@ -5,16 +5,19 @@ import fcntl
 import json
 import os
 import shutil
+import signal
 import struct
 import tarfile
 import threading
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pytest
-from background import is_process_alive, read_process_table
+from background import is_process_alive, read_process_table, read_report
 from program import run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
@@ -69,7 +72,6 @@ def test_upgrade_keeps_the_expired_ids_if_it_changes_the_gateway_count(gateway_c
         assert (status, reply.get("reason")) == (504, "request_id_expired")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/evicted-request-id-reverts-setpoint.md")
 def test_undeclared_retry_of_an_evicted_id_of_the_client_keeps_the_newer_setpoint():
     requests = [(2, 1.002, "shift-42"), *((30 + index / 2, 1.0, index) for index in range(16_400)),
                 (8300, 1.002, "shift-42")]
@@ -80,21 +82,54 @@ def test_undeclared_retry_of_an_evicted_id_of_the_client_keeps_the_newer_setpoin
             for index, (at_ms, value_pu, request_id) in enumerate(requests)))
     run_peerex("run", "scenario.toml", "--runtime", "inprocess", "--output", "run")
     rows = list(csv.DictReader(run_peerex("export", "run", "setpoints").stdout.splitlines()))
-    assert rows[-1]["result"] != "acknowledged" or rows[-1]["version"] == rows[0]["version"]
+    assert (rows[-1]["result"], rows[-1]["reason"]) == ("unknown", "request_id_expired")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/retry-of-unknown-replaces-newer-setpoint.md")
-def test_undeclared_retry_at_the_other_gateway_keeps_the_newer_setpoint():
+@pytest.mark.parametrize("scope", [["from=u01.*"], []], ids=["from_the_unit", "from_every_node"])
+def test_undeclared_retry_at_the_other_gateway_keeps_the_newer_setpoint(scope):
     with start_plant(*SMALL_PLANT) as plant:
-        plant.inject_fault("isolate", "gateway1", "from=u01.*")
+        plant.inject_fault("isolate", "gateway1", *scope)
         wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
         request = {"value_pu": 1.002, "request_id": "shift-42"}
         assert plant.send_request(SETPOINT_PATH, request)[0] == 504
         assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.003}, gateway_index=1)[0] == 200
-        plant.send_request(SETPOINT_PATH, request, gateway_index=1)
-        if plant.send_request(SETPOINT_PATH, gateway_index=1)[1]["value_pu"] != 1.003:
-            pytest.fail("the retry replaced the newer setpoint")
+        assert plant.send_request(SETPOINT_PATH, request, gateway_index=1)[1]["reason"] == "request_id_expired"
+        assert plant.send_request(SETPOINT_PATH, gateway_index=1)[1]["value_pu"] == 1.003
+        plant.run_command("down")
+        assert [(row["gateway"], row["reason"]) for row in plant.export_table("setpoints")
+                if row["request_id"] == "shift-42"][:3] == [
+                    ("gateway1", "no_quorum"), ("gateway2", "abandoned"), ("gateway2", "request_id_expired")]
+    run_peerex("run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay")
+    run_peerex("compare", "plant", "replay", "--exit-code")
+
+
+def test_id_that_was_unknown_outlasts_a_restart_of_the_plant():
+    request = {"value_pu": 1.002, "request_id": "shift-42"}
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.inject_fault("isolate", "gateway*")
+        wait_until(lambda: plant.fetch_json("status")["units"][0]["stale"], TIMEOUT_S)
+        assert plant.send_request(SETPOINT_PATH, request)[0] == 504
+    with start_plant(*SMALL_PLANT) as plant:
+        assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.003})[0] == 200
+        assert plant.send_request(SETPOINT_PATH, request)[1]["reason"] == "request_id_expired"
+
+
+def test_gateways_record_an_unknown_result_of_a_write_that_waited_in_a_stopped_process():
+    request = {"value_pu": 1.002, "request_id": "shift-42"}
+    with start_plant(*SMALL_PLANT) as plant, ThreadPoolExecutor() as executor:
+        process_id = read_process_table(plant.directory)["gateway1"]
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            reply = executor.submit(plant.send_request, SETPOINT_PATH, request)
+            time.sleep(1.5)
+        finally:
+            os.kill(process_id, signal.SIGCONT)
+        assert reply.result()[1]["reason"] == "timeout"
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.003}, gateway_index=1)[0] == 200, TIMEOUT_S)
+        plant.inject_fault("isolate", "gateway2")
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, request)[1].get("reason") == "request_id_expired",
+                   TIMEOUT_S)
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1.003
 
 
 def test_retries_after_unknown_do_not_replace_a_newer_setpoint():
@@ -389,102 +424,74 @@ def test_command_names_the_current_version_of_a_unit_that_is_stale_at_the_first_
         assert plant.export_table("setpoints")[-1]["request_id"].startswith(f"px-{version}-")
 
 
-def test_eviction_of_an_id_of_an_earlier_run_is_no_breach():
-    def write_events(name, duration_ms, retry_times_ms):
-        events = [f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = 1.0, request_id = "shift-42"}}'
-                  for at_ms in retry_times_ms]
-        return write_scenario(f"""duration_ms = {duration_ms}
-            plant.unit_count = 1
-            timing.background_poll_us = 350
-            event = [{", ".join(events + other_events[name])}]""", f"{name}.toml")
-
-    other_events = {name: [f'{{at_ms = {50 + index / 2}, type = "setpoint", target = "u01", value_pu = 1.0, '
-                           f'request_id = "{name}{index}"}}' for index in range(id_count)]
-                    for name, id_count in [("first", 16_380), ("second", 10)]}
-    run_peerex("run", write_events("first", 8400, [10]), "--runtime", "inprocess", "--output", "first")
-    run_peerex("run", write_events("second", 1200, [30, 200]), "--output", "second",
-               "--set", 'initial_state="first"', "--set", "timing.first_cycle=10000")
-    rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
-    assert int(rows[0]["version"]) < 1000 < int(rows[-1]["version"])
-    other_events["second"].append('{at_ms = 600, type = "crash", target = "u01.c*", disk = "empty", duration_ms = 10}')
-    assert "Verdict: outside" in run_peerex(
-        "run", write_events("second", 1200, [30, 200]), "--output", "erased", "--set", 'initial_state="first"',
-        "--set", "timing.first_cycle=10000", expected_status=1).stdout
-    assert "to a retry of request_id shift-42" in check_without_full_tables()
-
-
-def check_without_full_tables():
-    """Returns the output of the second run's check, which must fail: tables that were never full excuse nothing."""
-    for path in Path("second/nodes").glob("*/setpoint.store"):
-        os.truncate(path, 16_384)
-    return run_peerex("check", "second", expected_status=1).stdout
-
-
 def format_request(at_ms, value_pu=1.0, gateway=1, request_id="shift-42"):
     return (f'{{at_ms = {at_ms}, type = "setpoint", target = "u01", value_pu = {value_pu}, '
             f'request_id = "{request_id}", gateway = "gateway{gateway}", retries = "possible"}}')
 
 
-def run_requests(name, settings, requests, *options):
-    scenario = write_scenario(f"plant.unit_count = 1\n{settings}\nevent = [{', '.join(requests)}]", f"{name}.toml")
-    run_peerex("run", scenario, "--output", name, *options)
+def run_after_release_0_3_0(duration_ms, events, expected_status=0):
+    """Continues a run of release 0.3.0, which bound "shift-42" to 1.0 and then 16,379 other ids, "old0" and so on.
+
+    Returns the last row of the table `setpoints`.
+    """
+    with tarfile.open(Path(__file__).with_name("almost_full_stores_of_release_0_3_0.tar.xz")) as archive:
+        archive.extractall()
+    scenario = write_scenario(f"""duration_ms = {duration_ms}
+        initial_state = "first"
+        plant.unit_count = 1
+        timing.first_cycle = 10000
+        event = [{", ".join(events)}]""")
+    run_peerex("run", scenario, "--runtime=inprocess", "--output", "second", expected_status=expected_status)
+    return list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))[-1]
 
 
-def run_until_table_is_almost_full(*options):
-    run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350", [
-        format_request(10),
-        *(format_request(50 + index / 2, 1.0, 1 + index % 2, f"old{index}") for index in range(16_379))], *options)
+def list_evicting_requests(first_ms):
+    return [format_request(first_ms + 10 * index, request_id=f"new{index}") for index in range(10)]
 
 
-@pytest.mark.parametrize("attempts", [[(200, 1.0005, 1), (201, 1.0, 1)], [(200, 1.0, 1), (601, 1.0005, 2)]],
-                         ids=["before_eviction", "after_eviction"])
-def test_overlapping_attempts_of_an_evicted_id_with_different_values_are_no_breach(attempts):
-    run_until_table_is_almost_full()
-    run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
-        *(format_request(300 + 10 * index, request_id=f"new{index}") for index in range(10)),
-        format_request(600), *(format_request(*attempt) for attempt in attempts)])
-    assert run_peerex("export", "second", "setpoints").stdout.count("request_id_conflict") == 1
-    assert "retry of request_id shift-42" in check_without_full_tables()
+def test_id_of_release_0_3_0_keeps_its_version_until_it_is_evicted():
+    row = run_after_release_0_3_0(300, [format_request(100)])
+    assert row["result"] == "acknowledged" and int(row["version"]) < 1000
 
 
-def test_overlapping_retries_that_get_the_new_and_then_the_old_version_of_an_evicted_id_are_no_breach():
-    run_requests("first", "duration_ms = 8400\ntiming.background_poll_us = 350",
-                 [format_request(50 + index / 2, 1.0, 1 + index % 2, f"o{index}") for index in range(16_380)])
-    attempts = [(150.023, 2, "n0"), (150.513, 2, "n1"), (150.502, 2, "n2"), (152.792, 1, "n3"), (152.112, 2, "n4"),
-                (152.935, 2, "n5"), (152.228, 2, "n6"), (153.891, 1, "n7"),
-                (151.625, 2, "o4"), (155.132, 2, "o6"), (155.979, 2, "o0"), (156.89, 1, "o0")]
-    run_requests("second", 'duration_ms = 1500\ninitial_state = "first"\ntiming.first_cycle = 10000',
-                 [format_request(at_ms, 1.0, gateway, request_id) for at_ms, gateway, request_id in attempts])
-    assert "retry of request_id o0" in check_without_full_tables()
+@pytest.mark.parametrize("events", [
+    [],
+    [format_request(100, 10.005)],
+    [format_request(200, 1.0005), format_request(201)],
+    [format_request(89, gateway=2), '{at_ms = 90, type = "crash", target = "gateway2", duration_ms = 50}'],
+    ['{at_ms = 10, type = "crash", target = "gateway1", disk = "empty", duration_ms = 1270}'],
+], ids=["no_event", "invalid_attempt", "conflict", "unknown_attempt", "lost_gateway_disk"])
+def test_evicted_id_of_release_0_3_0_has_expired(events):
+    evicting_requests = [request.replace("gateway1", "gateway2") for request in list_evicting_requests(1000)]
+    row = run_after_release_0_3_0(1500, [*events, *evicting_requests, format_request(1300)])
+    assert (row["request_id"], row["reason"]) == ("shift-42", "request_id_expired")
 
 
-@pytest.mark.parametrize("events, value_pu", [
-    ([format_request(100, 10.005)], 1.0005),
-    ([format_request(89, gateway=2), '{at_ms = 90, type = "crash", target = "gateway2", duration_ms = 50}'], 1.0005),
-    ([format_request(30), '{at_ms = 300, type = "crash", target = "u01.c[12]", disk = "empty", duration_ms = 5}'], 1.0),
-], ids=["invalid_attempt", "unknown_attempt", "two_lost_disks"])
-def test_eviction_of_an_earlier_runs_id_is_no_breach_after_an_event_that_kept_its_binding(events, value_pu):
-    run_until_table_is_almost_full("--runtime=inprocess")
-    run_requests("second", 'duration_ms = 6500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
-        *events, format_request(4500, value_pu), format_request(5300, value_pu),
-        *(format_request(5000 + 10 * index, request_id=f"new{index}") for index in range(10))], "--runtime=inprocess")
-    rows = list(csv.DictReader(run_peerex("export", "second", "setpoints").stdout.splitlines()))
-    assert rows[-1]["request_id"] == "shift-42" and int(rows[-1]["version"]) > int(rows[-2]["version"])
+def test_gateway_that_has_lost_its_disk_copies_every_id_from_its_peer():
+    row = run_after_release_0_3_0(6500, [
+        '{at_ms = 10, type = "crash", target = "gateway1", disk = "empty", duration_ms = 10}',
+        '{at_ms = 5000, type = "crash", target = "gateway2"}',
+        '{at_ms = 5000, type = "crash", target = "gateway1", duration_ms = 10}',
+        *list_evicting_requests(6000), format_request(6300)])
+    assert row["reason"] == "request_id_expired"
+    log_keys = [set(struct.iter_unpack("<Q24x", path.read_bytes())) for path in (
+        Path("second/nodes/gateway1/request_ids.store"), Path("second/nodes/gateway2/request_ids.store"))]
+    assert log_keys[0] > log_keys[1] and len(log_keys[1]) == 16_380
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="journal/evicted-id-false-fail-remains-on-several-hosts.md")
+def test_evicted_id_that_both_gateways_have_lost_is_outside():
+    row = run_after_release_0_3_0(1500, [
+        format_request(30), '{at_ms = 200, type = "crash", target = "gateway?", disk = "empty", duration_ms = 10}',
+        *list_evicting_requests(1000), format_request(1300)], expected_status=1)
+    assert row["result"] == "acknowledged"
+    assert read_report("second")["promises"]["setpoint"]["verdict"] == "outside"
+
+
 def test_eviction_after_an_unanswered_attempt_is_no_breach_without_the_initial_stores():
-    run_until_table_is_almost_full("--runtime=inprocess")
-    run_requests("second", 'duration_ms = 2500\ninitial_state = "first"\ntiming.first_cycle = 10000', [
+    row = run_after_release_0_3_0(2500, [
         '{at_ms = 50, type = "isolate", target = "gateway2", duration_ms = 200}', format_request(89, gateway=2),
-        format_request(500, 1.0005), format_request(1300, 1.0005),
-        *(format_request(1000 + 10 * index, request_id=f"new{index}") for index in range(10))], "--runtime=inprocess")
+        format_request(500, 1.0005), format_request(1300, 1.0005), *list_evicting_requests(1000)])
+    assert row["reason"] == "request_id_expired"
     # A run on several hosts has no such directory.
     shutil.rmtree("second/initial_state")
-    try:
-        run_peerex("check", "second")
-    except AssertionError as error:
-        if "acknowledged request_id shift-42" in str(error):
-            pytest.fail("the checker reports the reuse of an evicted id as a breach")
-        raise
+    run_peerex("check", "second")

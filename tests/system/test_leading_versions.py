@@ -9,8 +9,12 @@ from program import run_peerex, write_scenario
 
 GATEWAY_RESTART = '{at_ms = 680, type = "crash", target = "gateway?", duration_ms = 20},'
 GATEWAY_DISK_LOSS = '{at_ms = 680, type = "crash", target = "gateway?", duration_ms = 20, disk = "empty"},'
+GATEWAY2_BOOT = '{at_ms = 25, type = "crash", target = "gateway2", duration_ms = 5},'
 GATEWAY1_OUTAGE = '{at_ms = 2, type = "crash", target = "gateway1", duration_ms = 750},'
-CLOCKS_AHEAD = '{at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 5000000},'
+UNIT_CLOCKS_AHEAD = '{at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 5000000},'
+ALL_CLOCKS_AHEAD = UNIT_CLOCKS_AHEAD.replace('"u01.*"', '["u01.*", "gateway?"]')
+# Versions lead only if the gateways boot during the clock error.
+CLOCKS_AHEAD = UNIT_CLOCKS_AHEAD + '{at_ms = 25, type = "crash", target = "gateway?", duration_ms = 5},'
 CLOCKS_BEHIND = '{at_ms = 690, type = "clock_error", target = "u01.*", duration_ms = 320, offset_us = -800000},'
 UNIT_RESTART = '{at_ms = 1000, type = "crash", target = ["u01.c[123]", "u01.b*"], duration_ms = 20},'
 
@@ -64,6 +68,7 @@ def test_restarted_gateway_does_not_repeat_a_leading_version_that_no_quorum_show
     # Only c4 accepts the binding of "a". The clocks show the same cycle at the read of "b", which misses c4.
     run_events("""
         {at_ms = 20, type = "clock_error", target = "u01.*", duration_ms = 200, offset_us = 500000},
+        {at_ms = 25, type = "crash", target = "gateway?", duration_ms = 5},
         {at_ms = 148, type = "isolate", target = "gateway2", duration_ms = 250, from = "u01.c1"},
         {at_ms = 150, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2", request_id = "a"},
         {at_ms = 154.17, type = "isolate", target = "gateway2", duration_ms = 250, from = "u01.c[23]"},
@@ -119,7 +124,8 @@ def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_it_missed(eve
         {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400}""")[1] == [1.005] * 4
 
 
-@pytest.mark.parametrize("clock_error", ["", CLOCKS_AHEAD], ids=["correct_clocks", "ahead"])
+@pytest.mark.parametrize("clock_error", ["", UNIT_CLOCKS_AHEAD, CLOCKS_AHEAD],
+                         ids=["correct_clocks", "ahead", "leading"])
 def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_returns_from_backups(clock_error):
     # This is the next test with its setpoints in the opposite order. Both runs begin with a new plant's disks.
     run_events("""{at_ms = 2, type = "crash", target = "u01.c4"},
@@ -135,10 +141,19 @@ def test_later_setpoint_of_a_survivor_replaces_an_earlier_one_that_returns_from_
                       'timing.first_cycle = 3000\ninitial_state = "backup"')[1] == [1.003] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leading-survivor-replaces-later-setpoint.md")
-def test_later_setpoint_outlasts_a_leading_survivor_that_had_started_without_a_peer():
+@pytest.mark.parametrize("clock_error", [
+    pytest.param(UNIT_CLOCKS_AHEAD, id="unit_clocks"),
+    pytest.param(ALL_CLOCKS_AHEAD, id="all_clocks"),
+    pytest.param(UNIT_CLOCKS_AHEAD + GATEWAY2_BOOT, id="unit_clocks_at_one_boot"),
+    pytest.param(ALL_CLOCKS_AHEAD + GATEWAY2_BOOT, id="all_clocks_at_one_boot"),
+    pytest.param(CLOCKS_AHEAD, id="unit_clocks_at_both_boots", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/version-time-base.md")),
+])
+def test_later_setpoint_outlasts_a_leading_survivor_that_had_started_without_a_peer(clock_error):
     first_restart = '{at_ms = 4, type = "crash", target = ["u01.c[124]", "u01.b*"], duration_ms = 5},'
-    assert run_survivor_scenario(first_restart + GATEWAY_DISK_LOSS + UNIT_RESTART)[1] == [1.005] * 4
+    assert run_survivor_scenario(first_restart + GATEWAY_DISK_LOSS + UNIT_RESTART, clock_error)[1] == [1.005] * 4
+    first, second = export_rows("setpoints")
+    assert int(first["version"]) < int(second["version"])
 
 
 @pytest.mark.parametrize("delay_us", [40_000, 60_000_000])

@@ -38,6 +38,22 @@ def test_setpoint_does_not_wait_for_the_disk_of_either_gateway(store_path):
     check_replay()
 
 
+def test_request_ids_reach_their_file_after_a_stall_of_it(store_path, monkeypatch):
+    log_path = store_path.with_name("request_ids.store")
+    monkeypatch.setenv("HUNG_SYNC_PATH", str(log_path))
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(500)
+        Path("hung").touch()
+        try:
+            for index in range(300):
+                assert plant.send_request("units/u01/setpoint", {"value_pu": 1.001, "request_id": f"{index}"})[0] == 200
+        finally:
+            Path("hung").unlink()
+        plant.run_command("down")
+    assert sum(key != 0 for key, in struct.iter_unpack("<Q24x", log_path.read_bytes())) == 300
+    check_replay()
+
+
 def fail_overdue_write(plant):
     """Returns the version in that write."""
     plant.wait_for_time(500)

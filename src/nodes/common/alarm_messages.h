@@ -27,7 +27,13 @@ enum class AlarmMessageKind : std::uint8_t {
   kActiveAlarmReply,    ///< Only the events that raised the node's active alarms.
   kLogRequest,          ///< From a gateway to the other.
   kLogReply,            ///< Followed by AlarmLogEntries instead of AlarmEvents.
-  kWriteNotices,        ///< From a gateway to the other. Followed by WriteNotices; end_index counts these frames.
+  // The remaining kinds go from a gateway to the other.
+  kWriteNotices,   ///< Followed by WriteNotices. end_index counts these frames; first_index is the id log's end.
+  kIdLogRequest,   ///< An index is a position in the request id log.
+  kIdLogRecords,   ///< Followed by RequestIdRecords.
+  kIdLookup,       ///< Followed by RequestIdRecords that have only a key.
+  kIdLookupReply,  ///< Followed by one RequestIdRecord for each key, which is vacant if the log has none.
+  kVersionClock,   ///< first_index is the error of the sender's clock, and end_index the VersionClock's age, in ns.
 };
 
 /// A request asks for the items from first_index on. Any other message is followed by the sender's items in

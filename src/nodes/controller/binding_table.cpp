@@ -66,6 +66,22 @@ void BindingTable::find_lowest_slot() {
   eviction_limit_ = std::max(eviction_limit_, slots_[lowest_slot_].version);
 }
 
+bool BindingTable::are_links_valid() const {
+  if (slots_.size() > kCapacity || next_slots_.size() != slots_.size() || lowest_slot_ >= kCapacity ||
+      first_slots_.size() != std::size_t{1} << kBucketBitCount)
+    return false;
+  auto unlinked_count = std::ranges::count_if(slots_, [](const Binding& binding) { return binding.version != 0; });
+  for (std::size_t bucket = 0; bucket < first_slots_.size(); ++bucket) {
+    std::optional<std::uint64_t> previous_key;
+    for (Slot slot = first_slots_[bucket]; slot != kNoSlot; slot = next_slots_[slot], --unlinked_count) {
+      if (slot >= slots_.size() || slots_[slot].version == 0 || get_bucket(slots_[slot].request_key) != bucket ||
+          std::exchange(previous_key, slots_[slot].request_key) >= slots_[slot].request_key)
+        return false;
+    }
+  }
+  return unlinked_count == 0;
+}
+
 bool BindingTable::list_bindings(std::uint64_t first_key, std::uint64_t last_key, BindingTransfer::Items& items) const {
   for (std::size_t bucket = get_bucket(first_key); bucket <= get_bucket(last_key); ++bucket) {
     for (Slot slot = first_slots_[bucket]; slot != kNoSlot; slot = next_slots_[slot]) {

@@ -43,6 +43,7 @@ class BindingTable {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(slots_, first_slots_, next_slots_, digest_, highest_version_, lowest_slot_, eviction_limit_);
+    if constexpr (Archive::kIsLoading) archive.require(are_links_valid(), "a binding table's links are invalid");
   }
 
  private:
@@ -54,6 +55,8 @@ class BindingTable {
   [[nodiscard]] Slot& find_link(std::uint64_t key);
   void assign_slot(Slot slot, const Binding& binding);
   void find_lowest_slot();
+  /// Returns whether the buckets' lists hold exactly the slots that are not vacant, each in its key's bucket.
+  [[nodiscard]] bool are_links_valid() const;
 
   std::vector<Binding> slots_;
   /// Each bucket is a list in the order of the keys.

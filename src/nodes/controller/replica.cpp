@@ -180,7 +180,9 @@ bool Replica::is_target_unheard() const {
 }
 
 void Replica::change_target(const Setpoint& target, bool is_new) {
-  if ((is_new && std::exchange(may_lack_setpoint_, false)) || !was_target_heard_) raise_missed_version(target.version);
+  // A new version looks old while this controller's clock is ahead, so the doubt does not depend on is_new.
+  if (may_lack_setpoint_ || !was_target_heard_) raise_missed_version(target.version);
+  may_lack_setpoint_ &= !is_new;
   state_.absent_mask = state_.own_mask | (is_new ? absent_peer_mask_ : 0);
   state_.target = target;
 }

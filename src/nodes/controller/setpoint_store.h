@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <memory>
 #include <utility>
@@ -103,6 +104,9 @@ class SetpointStore {
     void serialize(Archive& archive) {
       archive(table, is_changed, changed_slots, submitted_slots, submitted_header, is_before_barrier,
               barrier_write_count);
+      const auto is_slot = [&](BindingTable::Slot slot) { return slot < table.get_slots().size(); };
+      archive.require(std::ranges::all_of(changed_slots, is_slot) && std::ranges::all_of(submitted_slots, is_slot),
+                      "a setpoint store writes a slot that its table lacks");
     }
   };
 

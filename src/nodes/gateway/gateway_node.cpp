@@ -9,6 +9,8 @@ namespace {
 
 /// Requests found after a longer pause may have been abandoned by their clients, and must not take effect now.
 constexpr std::int64_t kMaxQueuedRequestAgeCycles = 100;
+/// Exceeds the difference between two clocks that VersionClock takes for equal.
+constexpr Cycle kMaxVersionClockSkewCycles = 16;
 
 /// Returns the longest time from a poll to a reply of `unit` on idle links.
 std::int64_t get_max_idle_delay_cycles(const PlantConfig& plant, NodeId gateway, UnitId unit) {
@@ -29,6 +31,9 @@ GatewayNode::GatewayNode(const BootContext& context)
       cycle_ns_(from_us(context.plant.timing.cycle_us)),
       core_(context),
       monitor_(context, core_),
+      version_clock_(context, core_.get_participant()),
+      writer_(context),
+      request_ids_(context, core_.get_participant()),
       queues_(context.plant.layout.unit_count,
               RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)),
       reply_load_(context.plant, node_) {
@@ -42,13 +47,20 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
   now_ += now_ == 0 ? 1 : std::max<Cycle>((input.step_interval_ns + cycle_ns_ / 2) / cycle_ns_, 1);
 
   core_.begin_step(input, output);
-  monitor_.step(now_, input.step_interval_ns, completions);
+  writer_.handle_completions(completions, now_);
+  monitor_.step(now_, completions, writer_.has_disk_error());
+  version_clock_.begin_step(input);
+  request_ids_.begin_step(now_, version_clock_.get_cycle().value_or(input.cycle));
   read_replies();
   for (const ClientRequest& request : input.client_requests) {
     accept_request(request, input.request_wait_cycles);
   }
   send_polls();
-  get_version_store().write_changes(completions, now_);
+  record_results();
+  monitor_.get_version_tracker().send_notices(request_ids_.get_log().get_end());
+  version_clock_.send_frames();
+  request_ids_.send_frames();
+  write_files();
   report_results(output);
   core_.end_step(output);
 }
@@ -57,13 +69,14 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
   const bool is_valid = request.unit < queues_.size() &&
                         (request.kind == AttemptKind::kRead ||
                          is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu));
+  request_ids_.add_request(request);
   if (request.unit >= queues_.size() || (!is_valid && !may_have_been_valid(request, *plant_))) {
-    results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
-  } else if (max_age_cycles > kMaxQueuedRequestAgeCycles) {
-    results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
+    new_results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
+  } else if (max_age_cycles > kMaxQueuedRequestAgeCycles || request.kind == AttemptKind::kAbandoned) {
+    new_results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
   } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles,
                                                 get_version_store().get_version(request.unit))) {
-    results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
+    new_results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   }
 }
 
@@ -83,8 +96,13 @@ void GatewayNode::send_polls() {
     const NodeId confirming_node = monitor_.get_version_tracker().select_poll_destination(unit);
     const bool is_poll_due = confirming_node != kNoNode;
     if (queues_[unit].is_empty() && !is_poll_due) continue;
-    const auto [header, items] = queues_[unit].advance_requests(now_, core_.get_participant().get_cycle(), results_,
-                                                                poll_limiters_[unit].get_queueing_cycles());
+    const auto [header, items] =
+        queues_[unit].advance_requests({.now = now_,
+                                        .clock_cycle = core_.get_participant().get_cycle(),
+                                        .version_cycle = version_clock_.get_cycle(),
+                                        .queueing_cycles = poll_limiters_[unit].get_queueing_cycles(),
+                                        .request_ids = &request_ids_},
+                                       new_results_);
     get_version_store().raise_version(unit, queues_[unit].get_last_version());
     if (queues_[unit].is_empty()) {
       reply_load_.remove_poll(unit);
@@ -99,7 +117,30 @@ void GatewayNode::send_polls() {
             {.unit = static_cast<UnitId>(unit), .destination = queues_[unit].is_empty() ? confirming_node : kNoNode});
     monitor_.get_version_tracker().add_poll(unit, header);
   }
-  monitor_.get_version_tracker().send_notices();
+}
+
+void GatewayNode::record_results() {
+  // No later request gets this version or a lower one, even if this gateway is cut off and the peer assigns it.
+  const auto time_version = static_cast<std::uint64_t>(
+      std::max<Cycle>(version_clock_.get_cycle().value_or(0) - kMaxVersionClockSkewCycles, 0) * kVersionsPerCycle);
+  for (const ClientReply& reply : new_results_) {
+    const std::uint64_t known_version = reply.unit < queues_.size() ? get_version_store().get_version(reply.unit) : 0;
+    if (request_ids_.add_reply(reply, std::max(known_version, time_version))) results_.push_back(reply);
+  }
+  new_results_.clear();
+}
+
+void GatewayNode::write_files() {
+  get_version_store().update_sync_state(writer_);
+  request_ids_.update_sync_state(writer_);
+  for (int count = 0; count < 2 && writer_.is_ready(); ++count) {
+    if (std::exchange(is_version_write_next_, !is_version_write_next_)) {
+      get_version_store().write_changes(writer_);
+    } else {
+      request_ids_.write_changes(writer_);
+    }
+  }
+  request_ids_.release_replies(writer_, results_);
 }
 
 void GatewayNode::report_results(StepOutput& output) {

@@ -5,6 +5,7 @@
 #include "nodes/gateway/poll_rate_limiter.h"
 #include "nodes/gateway/reply_load.h"
 #include "nodes/gateway/request_queue.h"
+#include "nodes/gateway/version_clock.h"
 
 namespace peerex {
 
@@ -26,7 +27,9 @@ class GatewayNode final : public Node {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(now_, core_, monitor_, queues_, poll_limiters_, reply_load_, results_);
+    archive(now_, core_, monitor_, version_clock_, writer_, request_ids_, is_version_write_next_, reply_load_,
+            results_);
+    archive.transfer_fixed(queues_, poll_limiters_);
   }
 
  private:
@@ -34,6 +37,9 @@ class GatewayNode final : public Node {
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
   void read_replies();
   void send_polls();
+  /// Moves new_results_ to results_, except those that wait for the disk.
+  void record_results();
+  void write_files();
   void report_results(StepOutput& output);
 
   const PlantConfig* plant_;
@@ -44,10 +50,17 @@ class GatewayNode final : public Node {
   std::int64_t now_ = 0;
   NodeCore core_;
   PlantMonitor monitor_;
+  VersionClock version_clock_;
+  BestEffortWriter writer_;
+  RequestIdTracker request_ids_;
+  /// The version store and the request id log take turns at writer_.
+  bool is_version_write_next_ = false;
   /// Indexed by UnitId.
   std::vector<RequestQueue> queues_;
   std::vector<PollRateLimiter> poll_limiters_;
   ReplyLoad reply_load_;
+  /// Empty between steps.
+  std::vector<ClientReply> new_results_;
   /// Not yet reported. Bounded, because a step reports more results than it can accept requests.
   std::vector<ClientReply> results_;
 };

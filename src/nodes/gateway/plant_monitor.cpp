@@ -25,14 +25,12 @@ PlantMonitor::PlantMonitor(const BootContext& context, NodeCore& core)
       arrival_times_(layout_.get_node_count()),
       publication_times_(layout_.get_node_count()),
       driven_versions_(layout_.unit_count),
-      highest_versions_(layout_.unit_count),
       versions_(context, core.get_participant()),
       alarms_(context, core),
       links_(context),
       is_silent_(layout_.get_node_count()) {}
 
-void PlantMonitor::step(std::int64_t now, TimeNs step_interval_ns, std::span<const StorageCompletion> completions) {
-  if (now_ != 0) uptime_ns_ += step_interval_ns;
+void PlantMonitor::step(std::int64_t now, std::span<const StorageCompletion> completions, bool has_disk_error) {
   // The frames that follow an interruption may have been queued during it.
   if (now - std::exchange(now_, now) > kMaxUnnoticedCycles || now - last_arrival_time_ > max_silence_cycles_) {
     if (std::exchange(interruption_time_, now) != now - 1) ++view_revision_;
@@ -43,7 +41,7 @@ void PlantMonitor::step(std::int64_t now, TimeNs step_interval_ns, std::span<con
   statuses_.update_cache();
   Reader<StatusMessage>(core_.get_participant())
       .for_each([this](const StatusMessage& message, const MessageInfo& info) { receive_status(message, info); });
-  alarms_.step(completions, versions_.get_store().has_disk_error());
+  alarms_.step(completions, has_disk_error);
   if (core_.get_participant().get_step() % kLinkCheckPeriodCycles == 0) check_links();
 }
 
@@ -57,10 +55,6 @@ void PlantMonitor::receive_status(const StatusMessage& message, const MessageInf
   const auto status = load_value<ControllerStatus>(info.tail.data());
   const std::uint64_t version = status.setpoint.version;
   if (versions_.add_status(info.source, version)) ++view_revision_;
-  DatedVersion& highest = highest_versions_[layout_.get_unit(info.source)];
-  if (version > highest.version) highest = {version};
-  if (version == highest.version)
-    highest.uptime_ns = std::min(highest.uptime_ns, uptime_ns_ - status.setpoint_age_ms * kMillisecond);
   if (status.state != ControllerState::kDriving) return;
   DrivenVersion& driven = driven_versions_[layout_.get_unit(info.source)];
   // A driving controller has every acknowledged version, so one that it lacks for a whole lifespan has been dropped.
@@ -164,7 +158,6 @@ PlantView PlantMonitor::get_plant_view() const {
   }
   for (std::size_t unit = 0; unit < view.units.size(); ++unit) {
     view.units[unit].is_uncertain = is_setpoint_uncertain(view, unit) || is_unit_incomplete(view, unit);
-    view.units[unit].highest_version = highest_versions_[unit];
   }
   return view;
 }

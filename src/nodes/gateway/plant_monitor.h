@@ -15,9 +15,8 @@ class PlantMonitor {
   PlantMonitor(const BootContext& context, NodeCore& core);
 
   /// Call it once in each step. `now` counts the cycles since boot, those of pauses included.
-  void step(std::int64_t now, TimeNs step_interval_ns, std::span<const StorageCompletion> completions);
-  /// By the free-running counter, which neither an offset nor a drift of the clock changes.
-  [[nodiscard]] TimeNs get_uptime_ns() const { return uptime_ns_; }
+  /// `has_disk_error` raises that alarm for a file other than the alarm log's.
+  void step(std::int64_t now, std::span<const StorageCompletion> completions, bool has_disk_error);
 
   /// `cycle` is that of the reply's frame.
   void add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply);
@@ -32,8 +31,8 @@ class PlantMonitor {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(now_, last_arrival_time_, interruption_time_, view_revision_, statuses_, clock_offset_,
-            clock_agreement_time_, is_measuring_offset_, measured_offsets_, uptime_ns_, versions_, alarms_, links_);
-    archive.transfer_fixed(arrival_times_, publication_times_, driven_versions_, highest_versions_);
+            clock_agreement_time_, is_measuring_offset_, measured_offsets_, versions_, alarms_, links_);
+    archive.transfer_fixed(arrival_times_, publication_times_, driven_versions_);
   }
 
  private:
@@ -80,8 +79,6 @@ class PlantMonitor {
   std::map<NodeId, Cycle> measured_offsets_;
   /// Indexed by UnitId.
   std::vector<DrivenVersion> driven_versions_;
-  std::vector<DatedVersion> highest_versions_;
-  TimeNs uptime_ns_ = 0;
   VersionTracker versions_;
   AlarmCollector alarms_;
   LinkMonitor links_;

@@ -39,12 +39,6 @@ struct RoleView {
   std::optional<Status> status;
 };
 
-struct DatedVersion {
-  std::uint64_t version = 0;
-  /// The lowest value of PlantMonitor::get_uptime_ns() at which a controller is known to have had it.
-  TimeNs uptime_ns = kNever;
-};
-
 struct UnitView {
   /// The unit's setpoint, measurements and limiters; see summarize_controllers().
   RoleView<ControllerStatus> summary;
@@ -54,8 +48,6 @@ struct UnitView {
   /// Even if the node of `summary` is not stale, its setpoint may not be the acknowledged one, or the gateway still
   /// lacks statuses or sensor alarms of the unit after an interruption.
   bool is_uncertain = false;
-  /// The highest version of any status.
-  DatedVersion highest_version;
 };
 
 struct PlantView {

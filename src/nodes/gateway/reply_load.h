@@ -20,7 +20,8 @@ class ReplyLoad {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(links_, units_);
+    for (Link& link : links_) archive(link.reply_bytes);
+    for (Unit& unit : units_) archive(unit.reply_bytes);
   }
 
  private:
@@ -33,11 +34,6 @@ class ReplyLoad {
     /// Into links_, once for each controller whose replies cross the link.
     std::vector<std::size_t> link_indices;
     int reply_bytes = 0;
-
-    template <typename Archive>
-    void serialize(Archive& archive) {
-      archive(link_indices, reply_bytes);
-    }
   };
 
   void set_reply_bytes(UnitId unit, int reply_bytes);

@@ -10,6 +10,8 @@
 namespace peerex {
 namespace {
 
+using IdState = RequestIdTracker::IdState;
+
 /// These leave half of their ranges for counting, whatever the clocks say. Versions stay below 2^53.
 constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
 constexpr std::uint64_t kMaxTimeRound = std::uint64_t{1} << (kRoundBitCount - 1);
@@ -18,6 +20,8 @@ constexpr std::uint64_t kMaxVersionSkip = std::uint64_t{1} << 24;
 constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
 /// A shorter gap between two steps is jitter or a backlog. In a slow plant, a client can give up during a longer one.
 constexpr std::int64_t kMinPauseCycles = 10;
+/// The cycles of a unit and of a gateway begin at different instants.
+constexpr Cycle kMaxPhaseCycles = 1;
 
 ClientReply make_reply(const ClientRequest& request, std::uint64_t version, SetpointResult result, ReplyReason reason) {
   return {request.attempt_id, version, request.unit, result, reason};
@@ -35,6 +39,15 @@ std::uint64_t get_next_number(std::uint64_t last, Cycle cycle, std::uint64_t tic
                               std::uint64_t max_time_number) {
   const auto max_cycle = static_cast<Cycle>(max_time_number / ticks_per_cycle / step);
   return std::max(last / step + 1, std::clamp(cycle, Cycle{0}, max_cycle) * ticks_per_cycle) * step;
+}
+
+/// Returns the time of `reading`, by the VersionClock. The controllers' clocks only refine it within the round trip.
+Cycle find_version_cycle(const ReplyHistory::Reading& reading, const RequestQueue::StepContext& context) {
+  if (!context.version_cycle) return reading.cycle;
+  const Cycle poll_cycle = *context.version_cycle - (context.now - reading.oldest_poll_number);
+  const bool is_plausible =
+      reading.cycle >= poll_cycle - kMaxPhaseCycles && reading.cycle <= *context.version_cycle + kMaxPhaseCycles;
+  return is_plausible ? reading.cycle : poll_cycle;
 }
 
 /// Returns by how much a sync outlasts the one that the constant terms of the timeouts cover.
@@ -94,15 +107,16 @@ void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const Se
   }
 }
 
-RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, Cycle clock_cycle,
-                                                  std::vector<ClientReply>& results, std::int64_t queueing_cycles) {
+RequestQueue::Poll RequestQueue::advance_requests(const StepContext& context, std::vector<ClientReply>& results) {
+  const std::int64_t now = context.now;
   // A phase takes up to two round trips.
-  for (Attempt& attempt : attempts_) attempt.extension_cycles = std::max(attempt.extension_cycles, 2 * queueing_cycles);
-  finish_attempts(now, results);
-  start_attempts(now, clock_cycle);
+  for (Attempt& attempt : attempts_)
+    attempt.extension_cycles = std::max(attempt.extension_cycles, 2 * context.queueing_cycles);
+  finish_attempts(context, results);
+  start_attempts(now, context.clock_cycle);
   Poll poll{{.poll_number = now}, {}};
   for (Round& round : rounds_) {
-    retry_round(round, now, clock_cycle);
+    retry_round(round, now, context.clock_cycle);
     poll.items.push_back(round.proposer.get_proposal());
   }
   for (const Attempt& attempt : attempts_) {
@@ -117,13 +131,13 @@ RequestQueue::Poll RequestQueue::advance_requests(std::int64_t now, Cycle clock_
   return poll;
 }
 
-void RequestQueue::finish_attempts(std::int64_t now, std::vector<ClientReply>& results) {
+void RequestQueue::finish_attempts(const StepContext& context, std::vector<ClientReply>& results) {
   bool has_progress = false;
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
     // Waiting behind requests that make progress is no reason for a timeout.
-    if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = now + timeout_cycles_;
+    if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = context.now + timeout_cycles_;
     const bool was_writing = attempt->phase == Phase::kWriting;
-    const std::optional<ClientReply> result = advance_attempt(*attempt, now);
+    const std::optional<ClientReply> result = advance_attempt(*attempt, context);
     has_progress |= has_request_id(attempt->request.kind) && !was_writing && attempt->phase == Phase::kWriting;
     if (result) {
       has_progress |= result->result == SetpointResult::kAcknowledged;
@@ -152,7 +166,8 @@ void RequestQueue::start_attempts(std::int64_t now, Cycle clock_cycle) {
   }
 }
 
-std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::int64_t now) {
+std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const StepContext& context) {
+  const std::int64_t now = context.now;
   const ClientRequest& request = attempt.request;
   attempt.was_paused |= now - std::exchange(attempt.step_time, now) >= kMinPauseCycles;
   if (now > attempt.deadline + attempt.extension_cycles) {
@@ -165,25 +180,32 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
     const bool is_read = request.kind == AttemptKind::kRead;
     if (!reading || (is_read && !reading->are_all_driving)) return std::nullopt;
     if (attempt.phase == Phase::kReading) {
-      attempt.is_superseded = attempt.was_paused && has_recent_peer_write(*reading, now - attempt.arrival_time);
+      const Cycle version_cycle = find_version_cycle(*reading, context);
+      // The other gateway's time base is one of these two.
+      const Cycle arrival_cycle = std::min(version_cycle, reading->cycle) - (now - attempt.arrival_time);
+      attempt.is_superseded = attempt.was_paused && is_recent_peer_version(reading->setpoint.version, arrival_cycle);
       if (attempt.is_superseded && request.kind == AttemptKind::kAnonymous)
         return make_unwritten_reply(request, ReplyReason::kTimeout);
       attempt.phase = Phase::kBinding;
       attempt.deadline = now + binding_timeout_cycles_;
-      attempt.setpoint =
-          is_read ? reading->setpoint
-                  : Setpoint{assign_version(*reading, attempt.known_version), request.value_pu, request.mode};
+      const std::uint64_t highest_version = std::max(reading->highest_version, attempt.known_version);
+      attempt.setpoint = is_read
+                             ? reading->setpoint
+                             : Setpoint{assign_version(highest_version, version_cycle), request.value_pu, request.mode};
     }
     if (attempt.needs_binding()) {
       BindingProposer& proposer = find_round(request.request_key)->proposer;
-      if (const auto result = propose_binding(attempt, reading->setpoint.version, proposer)) return result;
+      if (const auto result = propose_binding(attempt, reading->setpoint.version, proposer, context.request_ids))
+        return result;
       const std::optional<Binding>& chosen = proposer.get_chosen_binding();
       if (!chosen || !attempt.is_valid) return std::nullopt;
+      if (context.request_ids != nullptr) context.request_ids->add_binding(request, chosen->version);
       if (chosen->content_hash != hash_content(request.mode, request.value_pu))
         return make_conflict_reply(request, *chosen);
       // A binding that no quorum had yet can be above a version that was acknowledged after it, if it leads plant time.
-      if (request.kind == AttemptKind::kRetry && chosen->version > reading->setpoint.version &&
-          is_expired(attempt, reading->setpoint.version))
+      const bool is_checked = request.kind == AttemptKind::kRetry || chosen->version != attempt.setpoint.version;
+      if (is_checked && chosen->version > reading->setpoint.version &&
+          classify_id(attempt, reading->setpoint.version, context.request_ids) == IdState::kExpired)
         return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
       attempt.setpoint.version = chosen->version;
     }
@@ -204,7 +226,8 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, std::
 }
 
 std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt, std::uint64_t unit_version,
-                                                         BindingProposer& proposer) const {
+                                                         BindingProposer& proposer,
+                                                         RequestIdTracker* request_ids) const {
   const ClientRequest& request = attempt.request;
   if (!proposer.has_quorum() || (may_be_retry(request.kind) && !proposer.are_promises_conclusive()))
     return std::nullopt;
@@ -216,35 +239,42 @@ std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt,
     return make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kInvalidValue);
   }
   if (!proposer.can_propose()) return std::nullopt;
-  if (!proposer.is_bound() && is_expired(attempt, unit_version)) return expired_reply;
-  if (!proposer.is_bound() && attempt.is_superseded) return make_unwritten_reply(request, ReplyReason::kTimeout);
+  if (!proposer.is_bound()) {
+    const IdState state = classify_id(attempt, unit_version, request_ids);
+    if (state == IdState::kExpired) return expired_reply;
+    if (attempt.is_superseded) return make_unwritten_reply(request, ReplyReason::kTimeout);
+    if (state == IdState::kPending) return std::nullopt;
+  }
   proposer.propose_binding(attempt.setpoint.version, content_hash);
+  if (request_ids != nullptr) request_ids->add_binding(request, proposer.get_proposal().version);
   return std::nullopt;
 }
 
-bool RequestQueue::is_expired(const Attempt& attempt, std::uint64_t unit_version) const {
+IdState RequestQueue::classify_id(const Attempt& attempt, std::uint64_t unit_version,
+                                  RequestIdTracker* request_ids) const {
   const ClientRequest& request = attempt.request;
-  if (request.kind == AttemptKind::kRetry) return request.version_tag != hash_version(unit_version);
-  return may_be_retry(request.kind) && request.version_tag != 0 && eviction_limit_ &&
-         expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_;
+  if (request.kind == AttemptKind::kRetry)
+    return request.version_tag == hash_version(unit_version) ? IdState::kNew : IdState::kExpired;
+  if (may_be_retry(request.kind) && request.version_tag != 0 && eviction_limit_ &&
+      expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_)
+    return IdState::kExpired;
+  return request_ids != nullptr ? request_ids->classify_id(request, unit_version, eviction_limit_) : IdState::kNew;
 }
 
-bool RequestQueue::has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const {
-  const std::uint64_t version = reading.setpoint.version;
+bool RequestQueue::is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const {
   return version != 0 && version % gateway_count_ != gateway_index_ &&
-         static_cast<Cycle>(version / kVersionsPerCycle) >= reading.cycle - cycle_count;
+         static_cast<Cycle>(version / kVersionsPerCycle) >= first_cycle;
 }
 
-std::uint64_t RequestQueue::assign_version(const ReplyHistory::Reading& reading, std::uint64_t known_version) {
+std::uint64_t RequestQueue::assign_version(std::uint64_t highest_version, Cycle version_cycle) {
   const auto get_next_version = [&](std::uint64_t last_version, Cycle cycle) {
     return gateway_index_ +
            get_next_number(last_version, cycle, kVersionsPerCycle / gateway_count_, gateway_count_, kMaxTimeVersion);
   };
-  const std::uint64_t highest_version = std::max(reading.highest_version, known_version);
   // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
-  if (last_version_ == 0 && highest_version > get_next_version(0, reading.cycle + kVoteWindowCycles))
+  if (last_version_ == 0 && highest_version > get_next_version(0, version_cycle + kVoteWindowCycles))
     last_version_ = highest_version + incarnation_ % kMaxVersionSkip;
-  last_version_ = get_next_version(std::max(last_version_, highest_version), reading.cycle);
+  last_version_ = get_next_version(std::max(last_version_, highest_version), version_cycle);
   return last_version_;
 }
 

@@ -4,13 +4,14 @@
 
 #include "nodes/gateway/binding_proposer.h"
 #include "nodes/gateway/reply_history.h"
+#include "nodes/gateway/request_id_tracker.h"
 
 namespace peerex {
 
 /// A gateway's requests for one unit: the read, the binding, the write and the result of each.
 ///
-/// `now` counts the gateway's cycles and never decreases. It decides only when to give up or to try again. Versions and
-/// lifespans come from the cycles in the controllers' replies, so the gateway's own clock can be wrong by any amount.
+/// `now` counts the gateway's cycles and never decreases. It decides only when to give up or to try again. Lifespans
+/// come from the cycles in the controllers' replies, so the gateway's own clock can be wrong by any amount.
 class RequestQueue {
  public:
   static constexpr std::size_t kCapacity = 128;
@@ -18,6 +19,19 @@ class RequestQueue {
   struct Poll {
     SetpointPoll header;
     SetpointPoll::Items items;
+  };
+
+  /// What the gateway knows in one step.
+  struct StepContext {
+    std::int64_t now = 0;
+    /// The gateway's clock, from which a round is guessed that no controller has promised.
+    Cycle clock_cycle = 0;
+    /// VersionClock::get_cycle(). Without it, the cycle of the controllers' replies gives the versions.
+    std::optional<Cycle> version_cycle;
+    /// The present delay of a round trip by queues, which extends the timeouts.
+    std::int64_t queueing_cycles = 0;
+    /// If it is null, only the controllers remember request ids.
+    RequestIdTracker* request_ids = nullptr;
   };
 
   RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
@@ -34,11 +48,8 @@ class RequestQueue {
   /// Returns the highest version that this object has assigned, or 0.
   [[nodiscard]] std::uint64_t get_last_version() const { return last_version_; }
 
-  /// Appends the finished requests to `results`, and returns the poll with number `now`. `clock_cycle` is the
-  /// gateway's clock, from which a round is guessed that no controller has promised. `queueing_cycles` is the present
-  /// delay of a round trip by queues, which extends the timeouts.
-  [[nodiscard]] Poll advance_requests(std::int64_t now, Cycle clock_cycle, std::vector<ClientReply>& results,
-                                      std::int64_t queueing_cycles = 0);
+  /// Appends the finished requests to `results`, and returns the poll with number `context.now`.
+  [[nodiscard]] Poll advance_requests(const StepContext& context, std::vector<ClientReply>& results);
 
   /// The setpoint that the latest AttemptKind::kRead has found committed; of concurrent reads, the newest.
   [[nodiscard]] const Setpoint& get_committed_setpoint() const { return committed_setpoint_; }
@@ -47,6 +58,10 @@ class RequestQueue {
   void serialize(Archive& archive) {
     archive(last_version_, last_round_, committed_setpoint_, committed_time_, eviction_limit_, attempts_, rounds_,
             replies_);
+    for (const Attempt& attempt : attempts_) {
+      archive.require(!attempt.needs_binding() || find_round(attempt.request.request_key) != nullptr,
+                      "an attempt that needs a binding has no round");
+    }
   }
 
  private:
@@ -92,16 +107,18 @@ class RequestQueue {
     }
   };
 
-  [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, std::int64_t now);
+  [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, const StepContext& context);
   /// Proposes a binding once the promises permit it. Returns the attempt's result if it must not get one.
   [[nodiscard]] std::optional<ClientReply> propose_binding(const Attempt& attempt, std::uint64_t unit_version,
-                                                           BindingProposer& proposer) const;
+                                                           BindingProposer& proposer,
+                                                           RequestIdTracker* request_ids) const;
   /// Returns whether a new version for the attempt could replace a setpoint that is newer than an earlier attempt.
-  [[nodiscard]] bool is_expired(const Attempt& attempt, std::uint64_t unit_version) const;
-  /// Returns whether the other gateway assigned the version of `reading` in the last `cycle_count` cycles.
-  [[nodiscard]] bool has_recent_peer_write(const ReplyHistory::Reading& reading, std::int64_t cycle_count) const;
-  [[nodiscard]] std::uint64_t assign_version(const ReplyHistory::Reading& reading, std::uint64_t known_version);
-  void finish_attempts(std::int64_t now, std::vector<ClientReply>& results);
+  [[nodiscard]] RequestIdTracker::IdState classify_id(const Attempt& attempt, std::uint64_t unit_version,
+                                                      RequestIdTracker* request_ids) const;
+  /// Returns whether the other gateway assigned `version` in `first_cycle` or later.
+  [[nodiscard]] bool is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const;
+  [[nodiscard]] std::uint64_t assign_version(std::uint64_t highest_version, Cycle version_cycle);
+  void finish_attempts(const StepContext& context, std::vector<ClientReply>& results);
   void start_attempts(std::int64_t now, Cycle clock_cycle);
   /// Returns nullptr if no attempt needs a binding for the key.
   [[nodiscard]] Round* find_round(std::uint64_t request_key);

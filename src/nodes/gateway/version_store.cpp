@@ -4,10 +4,6 @@ namespace peerex {
 namespace {
 
 constexpr std::string_view kPath = "versions.store";
-constexpr std::uint64_t kWriteTag = 0xa1a3;
-constexpr std::int64_t kRetryDelayCycles = 50;
-/// Beyond the configured sync time. A write can queue for this long behind those of the alarm log.
-constexpr TimeNs kWriteTimeoutNs = 100 * kMillisecond;
 
 }  // namespace
 
@@ -16,11 +12,7 @@ std::uint32_t VersionStore::Slot::compute_checksum() const {
 }
 
 VersionStore::VersionStore(const BootContext& context)
-    : storage_(context.storage),
-      plant_identifier_(context.plant.identifier),
-      write_timeout_cycles_(ceil_div(kWriteTimeoutNs + from_us(context.plant.timing.disk_sync_us),
-                                     from_us(context.plant.timing.cycle_us))),
-      slots_(context.plant.layout.unit_count) {
+    : plant_identifier_(context.plant.identifier), slots_(context.plant.layout.unit_count) {
   const auto file = context.disk.read_file(kPath);
   if (!file) return;
   for (std::size_t unit = 0; unit < std::min(slots_.size(), file->size() / sizeof(Slot)); ++unit) {
@@ -40,24 +32,15 @@ void VersionStore::raise_version(UnitId unit, std::uint64_t version) {
   is_changed_ = true;
 }
 
-void VersionStore::write_changes(std::span<const StorageCompletion> completions, std::int64_t now) {
-  for (const StorageCompletion& completion : completions) {
-    if (completion.tag != kWriteTag) continue;
-    has_disk_error_ = completion.status != StorageStatus::kOk;
-    is_changed_ |= has_disk_error_;
-    next_write_time_ = has_disk_error_ ? now + kRetryDelayCycles : now;
-  }
-  has_disk_error_ |= next_write_time_ == kNever && now - last_write_time_ > write_timeout_cycles_;
-  // The failed request may be a write that has completed before its sync.
-  is_changed_ |= has_submitted_write_ && storage_.has_host_error();
-  if (is_changed_ && now >= next_write_time_ &&
-      storage_.submit(
-          {.tag = kWriteTag, .path = kPath, .data = std::as_bytes(std::span(slots_)), .is_best_effort = true})) {
-    is_changed_ = false;
-    has_submitted_write_ = true;
-    next_write_time_ = kNever;
-    last_write_time_ = now;
-  }
+void VersionStore::update_sync_state(const BestEffortWriter& writer) {
+  is_changed_ |= writer.may_have_lost_writes();
+  if (!writer.is_pending() && std::exchange(is_write_pending_, false)) is_changed_ |= writer.has_failed();
+}
+
+void VersionStore::write_changes(BestEffortWriter& writer) {
+  if (!is_changed_ || !writer.submit_write(kPath, 0, std::as_bytes(std::span(slots_)))) return;
+  is_changed_ = false;
+  is_write_pending_ = true;
 }
 
 }  // namespace peerex

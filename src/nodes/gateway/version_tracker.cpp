@@ -165,7 +165,7 @@ void VersionTracker::add_poll(UnitId unit, const SetpointPoll& poll) {
   if (std::ranges::count(unsent_units_, unit) == 0) unsent_units_.push_back(unit);
 }
 
-void VersionTracker::send_notices() {
+void VersionTracker::send_notices(std::uint64_t id_log_end) {
   while (!unsent_units_.empty() || (has_peer_ && now_ >= next_send_time_)) {
     AlarmItems<WriteNotice> notices;
     while (notices.size() < std::min(notices.capacity(), unsent_units_.size()))
@@ -175,7 +175,7 @@ void VersionTracker::send_notices() {
     const auto unit = static_cast<UnitId>(sent_frame_count_ % units_.size());
     if (notices.size() < notices.capacity() && store_.get_version(unit) != 0)
       notices.push_back({.version = store_.get_version(unit), .unit = unit});
-    const AlarmMessage message{.end_index = sent_frame_count_ + 1, .kind = AlarmMessageKind::kWriteNotices};
+    const AlarmMessage message{id_log_end, sent_frame_count_ + 1, AlarmMessageKind::kWriteNotices};
     if (!write_alarm_items<WriteNotice>(participant_, message, notices, peer_)) return;
     ++sent_frame_count_;
     next_send_time_ = now_ + notice_period_cycles_;

@@ -44,7 +44,8 @@ class VersionTracker {
   void request_poll(NodeId controller);
   /// Call it for each poll that this gateway sends, and then send_notices().
   void add_poll(UnitId unit, const SetpointPoll& poll);
-  void send_notices();
+  /// `id_log_end` is RequestIdLog::get_end(), which each frame reports.
+  void send_notices(std::uint64_t id_log_end);
 
   /// This object adds the versions of all statuses and of the other gateway's notices.
   [[nodiscard]] VersionStore& get_store() { return store_; }
@@ -54,7 +55,11 @@ class VersionTracker {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(is_confirming_, now_, next_send_time_, sent_frame_count_, peer_incarnation_, peer_frame_count_,
-            last_arrival_time_, missed_write_end_time_, units_, store_, unsent_units_, recent_writes_);
+            last_arrival_time_, missed_write_end_time_, store_, unsent_units_, recent_writes_);
+    archive.transfer_fixed(units_);
+    for (const UnitId unit : unsent_units_) archive.require(unit < units_.size(), "a write notice is for no unit");
+    for (const auto& write : recent_writes_)
+      archive.require(write.second.unit < units_.size(), "a write is for no unit");
   }
 
  private:

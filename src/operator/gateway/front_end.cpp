@@ -12,6 +12,7 @@
 #include "core/random.h"
 #include "core/request_id.h"
 #include "nodes/gateway/request_queue.h"
+#include "operator/gateway/peer_client.h"
 #include "operator/plant/token.h"
 #include "operator/view/resume_clock.h"
 
@@ -30,50 +31,26 @@ constexpr std::chrono::seconds kReplyTimeout{20};
 /// other gateway, where no quorum read shows it.
 constexpr std::chrono::milliseconds kMaxWaitInPause{250};
 constexpr std::chrono::milliseconds kTelemetryPollInterval{500};
-constexpr std::chrono::milliseconds kStatusPollInterval{5};
+/// How long an unknown result waits for a gateway that does not answer. That gateway still records it when it resumes.
+constexpr std::chrono::milliseconds kRecordTimeout{500};
 
 RetryPolicy get_retry_policy(AttemptKind kind) {
   if (!has_request_id(kind)) return RetryPolicy::kImpossible;
   if (kind == AttemptKind::kFirst) return RetryPolicy::kFirst;
   if (kind == AttemptKind::kRetry) return RetryPolicy::kRetry;
+  if (kind == AttemptKind::kAbandoned) return RetryPolicy::kAbandoned;
   return kind == AttemptKind::kOnly ? RetryPolicy::kNone : RetryPolicy::kPossible;
 }
 
 AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
   if (submission.request_id.empty())
     return submission.returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
+  if (submission.declared_kind == AttemptKind::kAbandoned) return AttemptKind::kAbandoned;
   return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
 }
 
 std::uint64_t get_known_version(const PlantModel& model, UnitId unit) {
   return model.summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
-}
-
-/// Returns whether a quorum of the controllers of `unit` raise `setpoint_required`, and current statuses confirm it.
-Awaitable<bool> confirm_setpoint_required(const PlantModel& model, UnitId unit, WallTime deadline) {
-  const auto get_step = [&] { return model.get_view().nodes[model.get_gateway()].uptime_cycles; };
-  const auto is_required = [](const AlarmEvent& event) { return event.change.alarm == Alarm::kSetpointRequired; };
-  const std::int64_t previous_step = get_step();
-  // The step of the first view that follows this call.
-  std::int64_t first_step = previous_step;
-  while (std::chrono::steady_clock::now() < deadline) {
-    if (first_step == previous_step) first_step = get_step();
-    std::size_t alarm_count = 0;
-    std::size_t confirmed_count = 0;
-    for (const RoleView<ControllerStatus>& controller : model.get_view().units[unit].controllers) {
-      const NodeView& node = model.get_view().nodes[controller.node];
-      if (!controller.status || controller.status->state == ControllerState::kDriving || node.is_silent() ||
-          std::ranges::none_of(node.alarms, is_required))
-        continue;
-      ++alarm_count;
-      // Without the other gateway, every status of a unit that does not drive is stale, so a new one is awaited.
-      if (!model.is_node_stale(controller.node) || node.age_cycles < get_step() - first_step) ++confirmed_count;
-    }
-    if (confirmed_count >= kQuorumSize) co_return true;
-    if (alarm_count < kQuorumSize) break;
-    co_await sleep_for(kStatusPollInterval);
-  }
-  co_return false;
 }
 
 }  // namespace
@@ -113,7 +90,6 @@ void FrontEnd::spawn_task(Awaitable<void> task) {
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind] = submission;
   const TimeNs start_ns = step_time_ns_;
-  const TimeNs start_uptime_ns = uptime_ns_;
   const std::uint64_t known_version = get_known_version(model_, unit);
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
@@ -125,44 +101,52 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
                         .unit = unit,
                         .mode = mode,
                         .kind = get_attempt_kind(submission)};
+  if (request.kind == AttemptKind::kAbandoned) {
+    outcome.reply = *(co_await execute_request(request, request_id, arrival_time, std::nullopt))->reply;
+    co_return outcome;
+  }
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
-  bool is_version_unknown = false;
-  if (request.kind == AttemptKind::kRetriable && unknown_requests_.is_late_retry(request, start_uptime_ns)) {
-    bool needs_read = needs_controllers && model_.summarize_unit(unit).is_stale;
-    // A unit that requires a setpoint answers no read, and has no version that the retry could replace.
-    if (needs_read) needs_read = !co_await confirm_setpoint_required(model_, unit, arrival_time + kMaxRequestAge);
-    if (needs_read) {
-      const std::optional<Setpoint> setpoint = co_await read_setpoint(unit, arrival_time);
-      is_version_unknown = !setpoint || setpoint->version > get_known_version(model_, unit);
-    }
-    if (unknown_requests_.is_superseded(request, get_known_version(model_, unit),
-                                        model_.get_view().units[unit].highest_version))
-      request.kind = AttemptKind::kRetry;
-  }
+  bool is_answered_by_step = false;
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (is_superseded) {
     outcome.reply = make_unwritten_reply(request, ReplyReason::kTimeout);
-  } else if (is_version_unknown) {
-    outcome.reply = make_unwritten_reply(request, ReplyReason::kNoQuorum);
   } else if (needs_controllers) {
     const auto pending = co_await execute_request(request, outcome.request_id, arrival_time, decision_time);
     outcome.reply = *pending->reply;
+    is_answered_by_step = pending->reply_time_ns.has_value();
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
     outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
   }
   if (outcome.reply.result == SetpointResult::kAcknowledged)
     model_.add_acknowledgement(unit, {outcome.reply.version, value_pu, mode});
-  if (outcome.reply.result == SetpointResult::kUnknown && !request_id.empty() && request.kind != AttemptKind::kRetry) {
-    unknown_requests_.add_result(request, known_version, start_uptime_ns, uptime_ns_);
-  }
+  // Every retry of an id that a gateway has generated counts as declared.
+  if (outcome.reply.result == SetpointResult::kUnknown && !is_gateway_request_id(outcome.request_id))
+    co_await record_unknown_result(submission, request, is_answered_by_step);
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
+}
+
+Awaitable<void> FrontEnd::record_unknown_result(SetpointSubmission submission, ClientRequest request,
+                                                bool is_recorded) {
+  const Layout& layout = model_.get_plant().layout;
+  const int index = layout.get_role_index(model_.get_gateway());
+  const auto timer = std::make_shared<asio::steady_timer>(context_, kRecordTimeout);
+  if (!is_recorded) {
+    request.kind = AttemptKind::kAbandoned;
+    asio::co_spawn(context_, execute_request(request, submission.request_id, submission.arrival_time, std::nullopt),
+                   [timer](const std::exception_ptr& /*error*/, const std::shared_ptr<PendingRequest>& /*pending*/) {
+                     timer->expires_at(WallTime::min());
+                   });
+  }
+  if (layout.gateway_count > 1) co_await report_abandoned_attempt(options_, 1 - index, submission, kRecordTimeout);
+  boost::system::error_code cancellation;
+  if (!is_recorded) co_await timer->async_wait(asio::redirect_error(use_awaitable, cancellation));
 }
 
 Awaitable<std::optional<Setpoint>> FrontEnd::read_setpoint(UnitId unit, WallTime arrival_time) {
@@ -202,14 +186,16 @@ Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(C
   request.request_key = derive_seed(0, request_id);
   const auto pending =
       std::make_shared<PendingRequest>(PendingRequest{request, asio::steady_timer(context_, kReplyTimeout)});
-  const nlohmann::json arguments{{"unit", request.unit},
-                                 {"mode", request.mode},
-                                 {"value_pu", request.value_pu},
-                                 {"request_id", request_id},
-                                 {"retry_policy", get_retry_policy(request.kind)},
-                                 {"is_read", request.kind == AttemptKind::kRead},
-                                 {"gateway", model_.get_gateway()},
-                                 {"expiry_time", (arrival_time + kMaxRequestAge).time_since_epoch().count()}};
+  nlohmann::json arguments{{"unit", request.unit},
+                           {"mode", request.mode},
+                           {"value_pu", request.value_pu},
+                           {"request_id", request_id},
+                           {"retry_policy", get_retry_policy(request.kind)},
+                           {"is_read", request.kind == AttemptKind::kRead},
+                           {"gateway", model_.get_gateway()}};
+  // An abandoned attempt writes nothing, so it is never too late.
+  if (request.kind != AttemptKind::kAbandoned)
+    arguments["expiry_time"] = (arrival_time + kMaxRequestAge).time_since_epoch().count();
   pending->decision_time = decision_time;
   pending_requests_.push_back(pending);
   const ClientReply reply = co_await forward_request(pending, arguments);

@@ -10,7 +10,6 @@
 
 #include "operator/gateway/coroutine_mutex.h"
 #include "operator/gateway/serving_gateway.h"
-#include "operator/gateway/unknown_request_log.h"
 #include "operator/plant/control_socket.h"
 #include "operator/view/metrics.h"
 #include "operator/view/plant_model.h"
@@ -48,7 +47,7 @@ struct SetpointSubmission {
   WallTime arrival_time;
   /// The reply tells the client the id that is generated for it, which it may then send again.
   bool returns_request_id = false;
-  /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst or kRetry.
+  /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst, kRetry or kAbandoned.
   AttemptKind declared_kind = AttemptKind::kRetriable;
 };
 
@@ -66,10 +65,7 @@ class FrontEnd {
  public:
   FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options);
 
-  void set_step_time(TimeNs time_ns, TimeNs uptime_ns) {
-    step_time_ns_ = time_ns;
-    uptime_ns_ = uptime_ns;
-  }
+  void set_step_time(TimeNs time_ns) { step_time_ns_ = time_ns; }
   /// Discards the report and returns false if the queue is full; the requests that it concerns then end as unknown.
   bool post_report(StepReport report);
 
@@ -110,6 +106,10 @@ class FrontEnd {
 
   /// Returns whether a request has waited in a stopped process, and a newer write for `unit` may exist.
   [[nodiscard]] Awaitable<bool> is_superseded_in_pause(UnitId unit, WallTime arrival_time);
+  /// Has both gateways record that an attempt of `submission` has ended as unknown. `is_recorded`: this gateway's step
+  /// has given that result, and so has recorded it.
+  [[nodiscard]] Awaitable<void> record_unknown_result(SetpointSubmission submission, ClientRequest request,
+                                                      bool is_recorded);
   /// Call it before each change of the model's setpoints, and before reading versions_before_pauses_.
   void record_versions_before_pause();
   /// Returns the finished request, which has a reply.
@@ -127,12 +127,9 @@ class FrontEnd {
   /// A copy, whose gateway_addresses follow a host that returns with another address.
   FrontEndOptions options_;
   std::atomic<TimeNs> step_time_ns_ = 0;
-  /// See PlantMonitor::get_uptime_ns().
-  std::atomic<TimeNs> uptime_ns_ = 0;
   boost::lockfree::spsc_queue<std::shared_ptr<StepReport>, boost::lockfree::capacity<4096>> reports_;
   PlantModel model_;
   SetpointStatistics statistics_;
-  UnknownRequestLog unknown_requests_;
   /// For each recent result of get_resume_time(), the model's versions before that stop, by UnitId.
   std::map<WallTime, std::vector<std::uint64_t>> versions_before_pauses_;
   /// By UnitId, the latest arrival time of a write.

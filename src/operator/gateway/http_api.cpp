@@ -222,10 +222,12 @@ SetpointSubmission parse_submission(UnitId unit, const json& body, WallTime arri
     } else if (key == "request_id") {
       submission.request_id = parse_request_id(value);
     } else if (key == "attempt") {
-      if (value != "first" && value != "retry")
-        throw InputError("attempt: expected first or retry, got {}", value.dump());
+      if (value != "first" && value != "retry" && value != "abandoned")
+        throw InputError("attempt: expected first, retry or abandoned, got {}", value.dump());
       if (!body.contains("request_id")) throw InputError("attempt requires a request_id");
-      submission.declared_kind = value == "first" ? AttemptKind::kFirst : AttemptKind::kRetry;
+      submission.declared_kind = value == "first"   ? AttemptKind::kFirst
+                                 : value == "retry" ? AttemptKind::kRetry
+                                                    : AttemptKind::kAbandoned;
     } else {
       throw InputError("unknown key \"{}\"; expected value_pu, mode, request_id or attempt", key);
     }

@@ -42,7 +42,7 @@ class ServingGateway final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
     const WallTime start_time = std::chrono::steady_clock::now();
     gateway_.step(input, completions, output);
-    front_end_.set_step_time(input.local_time_ns, gateway_.get_monitor().get_uptime_ns());
+    front_end_.set_step_time(input.local_time_ns);
 
     StepReport report{input.local_time_ns,
                       start_time,

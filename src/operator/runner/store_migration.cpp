@@ -5,6 +5,7 @@
 
 #include "control/regulator.h"
 #include "core/file.h"
+#include "nodes/gateway/request_id_log.h"
 #include "storage/unreadable_files.h"
 
 namespace peerex {
@@ -136,6 +137,35 @@ void recover_expired_ids(const PlantDirectory& directory, const Layout& layout, 
   ids.add_table(directory, unit, std::move(table));
 }
 
+/// Up to release 0.3.0, only the controllers had the ids. This also serves a gateway that has lost its file.
+void create_request_id_logs(const PlantDirectory& directory, const PlantConfig& plant) {
+  const Layout& layout = plant.layout;
+  std::vector<fs::path> paths;
+  for (int index = 0; index < layout.gateway_count; ++index) {
+    const fs::path path =
+        directory.get_node_directory(layout, layout.get_node(NodeRole::kGateway, kNoUnit, index)) / kRequestIdLogPath;
+    if (std::error_code error; !exists(path, error) && !error) paths.push_back(path);
+  }
+  if (paths.empty()) return;
+  RequestIdLog log;
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const auto store = decode_store(read_store_file(directory, get_store_path(directory, layout, unit, index)));
+      if (!store || !get_store_identity(plant, unit).accepts_store(store->header.identity)) continue;
+      for (const Binding& binding : store->bindings) {
+        if (binding.version != 0)
+          log.add_record(make_record_key(unit, binding.request_key), binding.version, RequestIdRecord::kBound, 0);
+      }
+    }
+  }
+  if (log.get_end() == 0) return;
+  const std::vector<std::byte> file = log.encode_slots(0, log.get_end());
+  for (const fs::path& path : paths) {
+    create_durable_directories(path.parent_path());
+    replace_file_durably(path, {reinterpret_cast<const char*>(file.data()), file.size()});
+  }
+}
+
 }  // namespace
 
 std::optional<LegacyStore> decode_legacy_store(ByteView file) {
@@ -187,6 +217,7 @@ void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant) {
       replace_file_durably(path, {reinterpret_cast<const char*>(file.data()), file.size()});
     }
   }
+  create_request_id_logs(directory, plant);
 }
 
 }  // namespace peerex

@@ -28,7 +28,8 @@ struct LegacyStore {
 [[nodiscard]] LegacyRequestIds index_legacy_request_ids(const PlantDirectory& directory, const PlantConfig& plant);
 
 /// Rewrites each store of format version 1 or 2 in the present format, with the request ids of its table and as many
-/// expired ones as fit. It may be interrupted and repeated.
+/// expired ones as fit. Gives each gateway that has no request id log one with the stores' ids. It may be interrupted
+/// and repeated.
 void migrate_stores(const PlantDirectory& directory, const PlantConfig& plant);
 
 }  // namespace peerex

@@ -69,7 +69,7 @@ void SimulatorService::serve_requests(SimulationControl& control) {
 }
 
 void SimulatorService::record_write(const json& request) try {
-  if (!request.contains("is_read") || request["is_read"] != false) return;
+  if (!request.contains("is_read") || request["is_read"] != false || !request.contains("expiry_time")) return;
   TimeNs& expiry_ns = newest_write_expiries_ns_[request.at("unit")];
   expiry_ns = std::max(expiry_ns, request.at("expiry_time").get<TimeNs>());
 } catch (const json::exception&) {

@@ -46,6 +46,7 @@ AttemptKind SetpointClients::get_attempt_kind(const Event& event) const {
   if (event.request_id.empty() || event.retry_policy == RetryPolicy::kImpossible) return AttemptKind::kAnonymous;
   if (event.retry_policy == RetryPolicy::kFirst) return AttemptKind::kFirst;
   if (event.retry_policy == RetryPolicy::kRetry) return AttemptKind::kRetry;
+  if (event.retry_policy == RetryPolicy::kAbandoned) return AttemptKind::kAbandoned;
   if (event.retry_policy == RetryPolicy::kNone) return AttemptKind::kOnly;
   const auto found = listed_attempt_counts_.find({event.request_id, event.target});
   return found != listed_attempt_counts_.end() && found->second > 1 ? AttemptKind::kRetriable : AttemptKind::kOnly;

@@ -68,7 +68,7 @@ class Gateway {
   Gateway& advance_attempt() {
     std::vector<ClientReply> results;
     const auto [header, items] =
-        queue_.advance_requests(0, get_plant().timing.first_cycle - kWarmUpCycleCount + index_, results);
+        queue_.advance_requests({.clock_cycle = get_plant().timing.first_cycle - kWarmUpCycleCount + index_}, results);
     written_version = std::max(written_version, header.write.version);
     proposed_version = items.empty() ? written_version : items.front().version;
     if (!results.empty() && results.front().result == SetpointResult::kAcknowledged)

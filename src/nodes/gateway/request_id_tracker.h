@@ -1,0 +1,77 @@
+#pragma once
+
+#include "nodes/gateway/best_effort_writer.h"
+#include "nodes/gateway/request_id_exchange.h"
+
+namespace peerex {
+
+/// What the gateways remember of request ids, where the controllers have no binding: because it was evicted, or because
+/// an attempt ended as `unknown` before it got one. It keeps a RequestIdLog, its file, and its copy at the peer.
+class RequestIdTracker {
+ public:
+  enum class IdState : std::uint8_t {
+    kNew,      ///< A new version for the attempt replaces no setpoint that is newer than an earlier attempt.
+    kPending,  ///< The peer has not yet answered.
+    kExpired,
+  };
+
+  /// `participant` outlives this object.
+  RequestIdTracker(const BootContext& context, Participant& participant);
+
+  /// Call it once at the start of each step. `now` counts cycles and never decreases; `cycle` is plant time.
+  void begin_step(std::int64_t now, Cycle cycle);
+  /// Call it for each request, before its result.
+  void add_request(const ClientRequest& request);
+  /// The unit has `unit_version`, and can have evicted the bindings whose version tags are up to `eviction_limit`.
+  [[nodiscard]] IdState classify_id(const ClientRequest& request, std::uint64_t unit_version,
+                                    std::optional<std::uint64_t> eviction_limit);
+  /// Call it when `request` proposes a binding with `version`, or finds one.
+  void add_binding(const ClientRequest& request, std::uint64_t version);
+  /// Returns whether `reply` may be sent now. Otherwise it is `unknown`, and release_replies() returns it once its id
+  /// is on disk. Each setpoint that is requested from now on has a version above `version_limit`.
+  [[nodiscard]] bool add_reply(const ClientReply& reply, std::uint64_t version_limit);
+  /// Appends the delayed replies whose records are synced, or whose disk has failed.
+  void release_replies(const BestEffortWriter& writer, std::vector<ClientReply>& replies);
+
+  /// Call it once in each step, after BestEffortWriter::handle_completions().
+  void update_sync_state(const BestEffortWriter& writer);
+  /// Submits a write of the records that the file lacks. Requires writer.is_ready().
+  void write_changes(BestEffortWriter& writer);
+  /// See RequestIdExchange::send_frames().
+  void send_frames() { exchange_.send_frames(); }
+  [[nodiscard]] const RequestIdLog& get_log() const { return log_; }
+
+  template <typename Archive>
+  void serialize(Archive& archive) {
+    archive(log_, exchange_, state_);
+    archive.require(state_.synced_end <= log_.get_end() && state_.submitted_end.value_or(0) <= log_.get_end(),
+                    "a write of the request id log is beyond its end");
+  }
+
+ private:
+  struct DelayedReply {
+    ClientReply reply;
+    /// Of the log, which then had the reply's record.
+    std::uint64_t log_end = 0;
+  };
+
+  struct State {
+    Cycle cycle = 0;
+    /// By attempt id, the record keys of the unanswered requests that have a request id.
+    std::map<std::uint64_t, std::uint64_t> pending_keys;
+    /// Bounded, because the writer's timeout releases them.
+    std::deque<DelayedReply> delayed_replies;
+    /// The file has the records at the positions below it.
+    std::uint64_t synced_end = 0;
+    /// What synced_end becomes if the pending write succeeds.
+    std::optional<std::uint64_t> submitted_end;
+  };
+
+  void add_record(std::uint64_t key, std::uint64_t version, std::uint8_t flags);
+
+  RequestIdLog log_;
+  RequestIdExchange exchange_;
+  State state_;
+};
+
+}  // namespace peerex
