@@ -12,6 +12,8 @@ struct RowRun {
   bool is_adjacent = false;
   /// See FirstCommand.
   bool continues_cycles = false;
+  /// A clock that steps back by less than a cycle delays a step by as much. The controller misses none, and drives on.
+  bool is_only_delayed = false;
 };
 
 class TraceBuilder {
@@ -27,8 +29,7 @@ class TraceBuilder {
     if (row.command_published != 0) add_limits(time_ns, row);
     if (trace_.row_count++ == 0) {
       run_ = {{time_ns, row}, time_ns, row.cycle, time_ns < first_cycle_end_ns_ && !has_restarted(time_ns)};
-      // A clock that steps back by less than a cycle delays the step by as much, and the controller drives on.
-      run_.continues_cycles = time_ns < first_cycle_end_ns_ + cycle_ns_ / 2 && !has_restarted(time_ns);
+      run_.is_only_delayed = time_ns < first_cycle_end_ns_ + cycle_ns_ / 2 && !has_restarted(time_ns);
       return;
     }
     const bool is_adjacent = time_ns - run_.last_time_ns < cycle_ns_ + cycle_ns_ / 2 &&
@@ -38,6 +39,9 @@ class TraceBuilder {
         std::memcmp(get_bytes(row.setpoint).data(), get_bytes(first.setpoint).data(), sizeof(Setpoint)) != 0) {
       finish_run(time_ns, is_adjacent);
       run_.continues_cycles = first.command_published != 0 && row.cycle == run_.last_cycle + 1;
+      // A missed step makes the interval two cycles, within the 0.1% of an oscillator.
+      run_.is_only_delayed = run_.continues_cycles && time_ns - run_.last_time_ns < 2 * cycle_ns_ - cycle_ns_ / 500 &&
+                             !has_restarted(time_ns);
       run_.first = {time_ns, row};
       run_.is_adjacent = is_adjacent;
     }
@@ -72,7 +76,7 @@ class TraceBuilder {
                                       run_.is_adjacent && was_driving_});
     }
     was_driving_ = is_driving;
-    must_rejoin_ = must_rejoin_ || !run_.is_adjacent || !is_driving;
+    must_rejoin_ = must_rejoin_ || (!run_.is_adjacent && !run_.is_only_delayed) || !is_driving;
     if (row.command_published == 0) return;
 
     const TimeInterval interval{start_ns,
