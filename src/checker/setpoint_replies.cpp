@@ -356,7 +356,7 @@ class ReplyChecker {
       highest_version_ = earlier->reply.version;
       highest_request_ = get_attempts_of_id(*earlier).attempts.front();
     }
-    if (attempt.request.kind == AttemptKind::kRetry) check_declared_retry(attempt);
+    if (attempt.request.kind == AttemptKind::kRetry || is_recorded_retry(attempt)) check_known_retry(attempt);
     if (&first == &attempt && attempt.reply.version <= highest_version_) {
       log_.add_breach(make_breach(kVersionNotNewer, attempt),
                       "acknowledged request_id {} with version {}, but it was sent after version {} was acknowledged",
@@ -364,8 +364,19 @@ class ReplyChecker {
     }
   }
 
+  /// Returns whether the gateway of an undeclared attempt must have the record of an earlier `unknown`.
+  [[nodiscard]] bool is_recorded_retry(const RequestAttempt& retry) const {
+    const RequestAttempt* const first = get_attempts_of_id(retry).first_unknown;
+    if (retry.request.kind != AttemptKind::kRetriable || first == nullptr || !first->has_reply()) return false;
+    const TimeInterval interval{first->sent_ns, retry.replied_ns};
+    return !faults_.get_node(retry.gateway).impaired.overlaps(interval) &&
+           (retry.gateway == first->gateway ||
+            (!faults_.get_node(first->gateway).impaired.overlaps(interval) &&
+             !faults_.find_mutual_outages(first->gateway, retry.gateway).overlaps(interval)));
+  }
+
   /// Requires that `retry` is acknowledged, and that highest_version_ is that of the time at which it was sent.
-  void check_declared_retry(const RequestAttempt& retry) {
+  void check_known_retry(const RequestAttempt& retry) {
     const IdAttempts& id = get_attempts_of_id(retry);
     const auto sent_count =
         std::ranges::lower_bound(id.attempts, retry.replied_ns, {}, &RequestAttempt::sent_ns) - id.attempts.begin();
@@ -378,7 +389,7 @@ class ReplyChecker {
     const TimeInterval interval{id.attempts.front()->sent_ns, retry.replied_ns};
     Breach breach = make_breach(kRetryReplacedNewer, retry);
     if (evidence_.is_erased(highest_version_, interval)) breach = {kSetpointErased, breach.node, breach.interval, true};
-    log_.add_breach(breach, "gave version {} to the declared retry of request_id {}, above the newer version {}",
+    log_.add_breach(breach, "gave version {} to the retry of request_id {}, above the newer version {}",
                     retry.reply.version, retry.request_id, highest_version_);
   }
 

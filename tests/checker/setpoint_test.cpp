@@ -179,18 +179,19 @@ TEST(Setpoint, RequiresARetryToKeepItsVersion) {
   expect_violations(run, {"setpoint retry_changed_version fail"});
 }
 
-TEST(Setpoint, FailsIfADeclaredRetryReplacesASetpointThatFollowedItsEarlierAttempts) {
+TEST(Setpoint, FailsIfARetryReplacesASetpointThatFollowedItsEarlierAttempts) {
   for (const double newer_ms : {103, 110}) {
     SyntheticRun run("event = [{at_ms = 99, type = 'isolate', target = 'gateway1', duration_ms = 2}]");
     run.add_request("old", 100, 1.001, kUnknown, 0);
     add_applied_request(run, "newer", newer_ms, 1.002, 8);
     add_applied_request(run, "old", 130, 1.001, 9);
-    expect_violations(run, {});
-    run.edit_rows<RequestRow>("", 130, 131, [](RequestRow& row) { row.request.kind = AttemptKind::kRetry; });
-    if (newer_ms < 106) {
-      expect_violations(run, {});
-    } else {
-      expect_violations(run, {"setpoint retry_replaced_newer fail"});
+    for (const AttemptKind kind : {AttemptKind::kRetriable, AttemptKind::kRetry, AttemptKind::kFirst}) {
+      run.edit_rows<RequestRow>("", 130, 131, [&](RequestRow& row) { row.request.kind = kind; });
+      if (newer_ms < 106 || kind == AttemptKind::kFirst) {
+        expect_violations(run, {});
+      } else {
+        expect_violations(run, {"setpoint retry_replaced_newer fail"});
+      }
     }
   }
 }
@@ -451,6 +452,21 @@ TEST(Setpoint, PermitsTheExpiryOfAnUndeclaredAttemptOnlyAfterAnUnknownOneAndANew
       } else {
         expect_violations(run, {"setpoint not_acknowledged fail"});
       }
+    }
+  }
+}
+
+TEST(Setpoint, UndeclaredRetryAfterAnUnknownResultMustNotReplaceANewerSetpoint) {
+  for (const bool has_crash : {false, true}) {
+    SyntheticRun run(std::string("[[event]]\nat_ms = 45\ntype = 'isolate'\ntarget = 'gateway1'\nduration_ms = 10\n") +
+                     (has_crash ? "[[event]]\nat_ms = 70\ntype = 'crash'\ntarget = 'gateway1'\nduration_ms = 5" : ""));
+    run.add_request("first", 50, 1.001, kUnknown, 0);
+    add_applied_request(run, "newer", 250, 1.002, 7);
+    add_applied_request(run, "first", 300, 1.001, 8);
+    if (has_crash) {
+      expect_violations(run, {});
+    } else {
+      expect_violations(run, {"setpoint retry_replaced_newer fail"});
     }
   }
 }

@@ -115,7 +115,7 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
     output.notifications.emplace_back(make_snapshot(input.cycle, state.regulator));
   if (was_driving != state.is_driving()) core_.request_status();
   core_.check_deadline(Topic::kSample, input);
-  update_status(*output.controller, measurement, input.step_interval_ns);
+  update_status(*output.controller, measurement);
   triggers_.step(input.cycle, input.manual_trigger, output);
   core_.end_step(output);
 }
@@ -169,21 +169,14 @@ std::optional<Witness> ControllerNode::read_witness(Cycle cycle) const {
   return result;
 }
 
-void ControllerNode::update_status(const ControllerObservation& observation, const Measurement& measurement,
-                                   TimeNs step_interval_ns) {
+void ControllerNode::update_status(const ControllerObservation& observation, const Measurement& measurement) {
   alarms_.update_alarms(observation, measurement, core_);
-  if (observation.setpoint.version != reported_version_) {
-    core_.request_status();
-    setpoint_age_ns_ = 0;
-  } else if (observation.state == ControllerState::kDriving) {
-    setpoint_age_ns_ += step_interval_ns;
-  }
+  if (observation.setpoint.version != reported_version_) core_.request_status();
   if (!core_.is_status_due()) return;
   reported_version_ = observation.setpoint.version;
   core_.set_status_detail(get_bytes(
       ControllerStatus{observation.setpoint, make_sample(measurement), static_cast<float>(observation.command),
-                       observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask,
-                       static_cast<std::uint32_t>(std::min<TimeNs>(setpoint_age_ns_ / kMillisecond, UINT32_MAX))}));
+                       observation.state, observation.limiter_mask, observation.peer_mask, observation.sensor_mask}));
 }
 
 void ControllerNode::save_state(StateWriter& archive) const { archive(*this); }

@@ -21,8 +21,8 @@ class ControllerNode final : public Node {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(has_early_state_, reported_version_, setpoint_age_ns_, alarms_, sensors_, store_, replica_, server_,
-            triggers_, core_, early_states_);
+    archive(has_early_state_, reported_version_, alarms_, sensors_, store_, replica_, server_, triggers_, core_,
+            early_states_);
   }
 
  private:
@@ -42,7 +42,7 @@ class ControllerNode final : public Node {
   /// Fills the peer lists of `input`, and returns the mask of the driving peers.
   std::uint8_t classify_peers(const ReceivedStates& received, ReplicaInput& input);
   [[nodiscard]] std::optional<Witness> read_witness(Cycle cycle) const;
-  void update_status(const ControllerObservation& observation, const Measurement& measurement, TimeNs step_interval_ns);
+  void update_status(const ControllerObservation& observation, const Measurement& measurement);
 
   NodeId node_;
   std::size_t controller_index_;
@@ -50,7 +50,6 @@ class ControllerNode final : public Node {
   bool has_early_state_ = false;
   /// The version in the last status.
   std::uint64_t reported_version_ = 0;
-  TimeNs setpoint_age_ns_ = 0;
   RegulationAlarms alarms_;
   SensorInputs sensors_;
   SetpointStore store_;

@@ -17,8 +17,7 @@ struct ControllerStatus {
   std::uint8_t limiter_mask = 0;
   std::uint8_t peer_mask = 0;
   std::uint8_t sensor_mask = 0;
-  /// How long the controller has driven with `setpoint`, by its free-running counter: a lower bound of its age.
-  std::uint32_t setpoint_age_ms = 0;
+  std::array<std::uint8_t, 4> padding{};
 };
 
 struct BridgeStatus {
