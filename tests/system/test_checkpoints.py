@@ -123,6 +123,13 @@ def test_damage_is_reported_and_the_previous_checkpoint_is_used(damaged_part):
     assert str(path) in messages and f"checkpoint at {get_time_ms(previous)} ms" in messages
 
 
+def test_checkpoints_are_bounded_and_evenly_spread():
+    run_whole(write_scenario("duration_ms = 12000\nplant.unit_count = 1"), "--checkpoint-interval-ms", 64)
+    times_ms = [0, *map(get_time_ms, list_checkpoints("whole")), 12000]
+    assert len(times_ms) == 128 + 2
+    assert max(later - earlier for earlier, later in zip(times_ms, times_ms[1:])) == 2 * 64
+
+
 def test_changed_inputs_are_refused_by_name():
     scenario = write_scenario(SCENARIO)
     stop_run(scenario, signal.SIGINT, 500, *CHECKPOINTS, *INPROCESS)

@@ -12,8 +12,8 @@
 #include "history/run_origin.h"
 #include "nodes/factory/factory.h"
 #include "simulator/engine/task_placement.h"
-#include "simulator/runner/checkpoint_writer.h"
 #include "simulator/runner/replay_result.h"
+#include "simulator/runner/run_persistence.h"
 #include "simulator/timeline/replay_log.h"
 #include "storage/data_directory.h"
 #include "storage/disk_error_log.h"
@@ -23,26 +23,6 @@ namespace {
 
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
-/// A replay has rows for this long on both sides of its window. The checker and the reports read a few of them.
-constexpr TimeNs kReplayMarginNs = 50 * kMillisecond;
-
-/// Limits the rows that SIGKILL can lose to those of the last two intervals.
-class RowWriteTimer {
- public:
-  void write_old_rows(SimulationControl& control) {
-    constexpr std::chrono::milliseconds kInterval{500};
-    // The row of a message is appended once it has arrived or is lost.
-    constexpr TimeNs kRowDelayNs = 50 * kMillisecond;
-    const auto now = std::chrono::steady_clock::now();
-    if (now - last_time_ < kInterval) return;
-    last_time_ = now;
-    control.get_history().write_old_rows(std::exchange(limit_ns_, control.get_time_ns() - kRowDelayNs));
-  }
-
- private:
-  std::chrono::steady_clock::time_point last_time_ = std::chrono::steady_clock::now();
-  TimeNs limit_ns_ = 0;
-};
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
   return {{"speed", speed},
@@ -72,10 +52,7 @@ std::vector<Event> take_disk_faults(DiskErrorLog& errors, const Scenario& scenar
 std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, RunOptions options,
                              const RestorePoint* start) {
   const PlantConfig& plant = scenario.plant;
-  if (start != nullptr) {
-    options.simulation.checkpoint = start->checkpoint;
-    options.history.position = &start->history;
-  }
+  if (start != nullptr) options.simulation.checkpoint = start->checkpoint;
   const bool is_lockstep = options.runtime == Runtime::kLockstep;
   DiskErrorLog disk_errors(scenario.events);
   HostEnvironment environment{plant,
@@ -107,23 +84,8 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
   }
   std::set<NodeId> reported_nodes;
-  RowWriteTimer row_timer;
-  HistoryOptions history_options = options.history;
-  const CheckHooks no_hooks;
-  std::optional<HistoryChecker> checker;
-  if (options.replay) {
-    history_options.retention_bytes = 1;
-  } else if (!history_options.is_recoverable) {
-    // The caller checks a recoverable history itself.
-    if (const auto schedule = plan_checks(scenario, options)) checker.emplace(plant, options, no_hooks, schedule);
-    if (!checker) history_options.retention_bytes = 0;
-  }
-  if (checker && start != nullptr) checker->set_state(start->checker.value());
   NetworkMonitor network_monitor(plant, flows, options);
-  std::optional<CheckpointWriter> checkpoints;
-  if (!options.checkpoints.inputs.empty())
-    checkpoints.emplace(options, network_monitor, checker ? &*checker : nullptr, start);
-  bool is_interrupted = false;
+  RunPersistence persistence(scenario, options, network_monitor, start);
   simulation.on_start = [&](SimulationControl& control) {
     network_monitor.attach_lans(control);
     directories_finished.get();
@@ -138,27 +100,19 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
     }
     network_monitor.collect_events();
     options.simulation.on_cycle(control);
-    if (checker) checker->advance(control);
-    row_timer.write_old_rows(control);
-    if (is_interrupted) return;
-    is_interrupted = options.is_interrupted(control.get_time_ns());
-    if (checkpoints) checkpoints->advance(control, is_interrupted);
-    if (is_interrupted || (options.replay && control.get_time_ns() >= options.replay->window.end_ns + kReplayMarginNs))
-      control.request_stop();
+    persistence.advance(control);
   };
   simulation.on_finish = [&](SimulationControl& control) {
     for (Event& event : take_disk_faults(disk_errors, scenario, options, reported_nodes)) {
       event.start_ns = std::min(control.get_time_ns(), scenario.duration_ns);
       control.get_replay_log().append_event(event);
     }
-    if (checker) checker->finish(control, control.get_time_ns());
+    persistence.finish_checks(control);
     network_monitor.finish(control, info.details);
     options.simulation.on_finish(control);
   };
 
-  HistoryWriter history(options.output_directory, plant.layout, history_options);
-  if (history_options.retention_bytes != 0 && !history_options.is_recoverable)
-    history.limit_deletion(options.replay ? options.replay->window.start_ns - kReplayMarginNs : 0);
+  HistoryWriter& history = persistence.get_history();
   simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
     // The executor may fork, so it precedes every thread. They work while the simulation is constructed.
     std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
@@ -179,13 +133,6 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
         deletion.get();
       });
   info.duration_ns = result.duration_ns;
-  if (is_interrupted && result.duration_ns < scenario.duration_ns) info.planned_duration_ns = scenario.duration_ns;
-  if (options.replay) {
-    info.replayed_run = options.replay->source_directory;
-    info.replay_start_ns = options.replay->window.start_ns;
-    info.duration_ns = std::min(info.duration_ns, options.replay->window.end_ns);
-  }
-  if (start != nullptr) info.details["restored_from_ms"] = to_ms(start->checkpoint->time_ns);
   info.process_count = is_lockstep ? processes.process_count : 1;
   info.details["step_cpu"] = describe_step_times(plant, result.step_times);
   info.details["simulator"] = {{"worker_busy_pct", result.worker_busy_pct},
@@ -199,8 +146,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
                                  {"retransmission_count", processes.retransmission_count}};
   }
   if (options.edit_run_info) options.edit_run_info(info);
-  if (checkpoints) checkpoints->finish();
-  history.finish(std::move(info), options.job_count);
+  persistence.finish_history(std::move(info));
   return cleanup;
 }
 
