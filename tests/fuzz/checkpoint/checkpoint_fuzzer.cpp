@@ -86,6 +86,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (patches.size() < sizeof(StatePatch)) throw;
   } catch (const ForeignCheckpointError&) {
     return 0;
+  } catch (const std::logic_error&) {
+    // The simulator ends a run whose deliveries contradict its predictions.
+    if (!are_steps_fuzzed()) throw;
   }
   return 0;
 }
