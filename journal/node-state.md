@@ -34,3 +34,7 @@ Random bytes end at the first length, and a valid state is too large for a mutat
 
 Their first finding needed no patch. Clang 16 caches `std::is_default_constructible` as false for a nested class with member initialisers, so its
 build refused valid states that GCC's accepted. The archive now tests the expression itself.
+
+With `PEEREX_FUZZ_STEPS` a loaded state is also run. About 20,000 patched node states found link indices of `ReplyLoad` that were saved although they are constants.
+About 3,500 patched checkpoints found no invalid access, but 4 had a forged time in the network or the physics, with which the run loads and then does not advance. That is open.
+The sanitizers allow only about 25 node states and 4 checkpoints a second on a loaded core, so this is a shallow search.
