@@ -31,7 +31,7 @@ The simulator's MiB with 40 records a second. Values between two checks are the 
 | Trim threshold and top pad of 128 KiB | 9.5 | 11.8 | 13.5 | 14.0 | 14.0 | 17.6 |
 
 Both level off when the findings reach their 10,000 records. One arena must be chosen before the first thread starts, and makes the threads of a check share
-a lock. The thresholds can be lowered when the first background check starts, so a short run keeps its tuning. They were chosen.
+a lock. The thresholds can be lowered when the first background check starts, so a short run keeps its tuning. They were chosen, and the program then had 13.7 MiB after 5 minutes and 14.7 MiB after 9.5.
 
 ## What still grows, up to a limit
 

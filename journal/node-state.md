@@ -22,7 +22,7 @@ the input is untrusted.
 | Test | What it does | Result |
 |---|---|---|
 | `NodeState` | Replaces each node by a loaded copy before one step in 60, on 24 schedules | Passed at its first run. Without `SendWindow::sent_steps_` it fails at the first schedule, and names the sensor |
-| `campaign --restore-interval 1` | A child process saves at a random instant, and its parent continues | 2,000 schedules of seed 350117: no difference |
+| `campaign --restore-interval 1` | A child process saves at a random instant, and its parent continues | 2,000 schedules each of the seeds 350117 and 350218: no difference |
 
 The first makes thousands of reloads in a run and the second one, but only the second covers the simulator. A restored run costs about one more run, so
 the default of one in 21 should add 5% to a campaign; that was not timed. Forking at the instant would be cheaper, but the child would inherit exactly the memory that a
@@ -35,6 +35,6 @@ Random bytes end at the first length, and a valid state is too large for a mutat
 Their first finding needed no patch. Clang 16 caches `std::is_default_constructible` as false for a nested class with member initialisers, so its
 build refused valid states that GCC's accepted. The archive now tests the expression itself.
 
-With `PEEREX_FUZZ_STEPS` a loaded state is also run. About 20,000 patched node states found link indices of `ReplyLoad` that were saved although they are constants.
-About 3,500 patched checkpoints found no invalid access, but 4 had a forged time in the network or the physics, with which the run loads and then does not advance. That is open.
+With `PEEREX_FUZZ_STEPS` a loaded state is also run. About 20,000 patched node states found link indices of `ReplyLoad` that were saved although they are constants. After that fix, 26,000 more found nothing.
+About 3,500 patched checkpoints found no invalid access, but 5 loaded and then exceeded the timeout in the scheduler or the physics, probably with a forged time. That is open.
 The sanitizers allow only about 25 node states and 4 checkpoints a second on a loaded core, so this is a shallow search.

@@ -19,7 +19,9 @@ struct SimulationInterrupted : std::exception {};
   options.on_cycle = [time_ns, store = std::move(contents), &saved,
                       on_cycle = options.on_cycle](SimulationControl& control) {
     on_cycle(control);
-    if (control.get_time_ns() >= time_ns && (saved = control.save_checkpoint(store))) throw SimulationInterrupted();
+    if (control.get_time_ns() < time_ns) return;
+    saved = control.save_checkpoint(store);
+    if (saved) throw SimulationInterrupted();
   };
   return options;
 }

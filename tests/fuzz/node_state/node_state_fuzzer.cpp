@@ -83,6 +83,7 @@ void run_steps(Node& node, std::span<const RecordedStep> steps, InstantStorage& 
   static StepOutput output;
   for (const RecordedStep& step : steps) {
     std::vector<ReceivedFrame> frames;
+    frames.reserve(step.frames.size());
     for (const auto& [payload, lan] : step.frames)
       frames.push_back({payload.data(), static_cast<std::uint16_t>(payload.size()), lan});
     StepInput input = step.input;
