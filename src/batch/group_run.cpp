@@ -54,7 +54,6 @@ class GroupRun {
 
   void continue_as_member(const RunGroup::Member& member, SimulationControl& control) {
     check_invariant(control.find_injection_time_ns() <= member.divergence_ns, "a run was forked after its first event");
-    if (is_forked_) unshare_huge_pages();
     task_ = member.task;
     scenario_.events = load_member(member).events;
     for (std::uint32_t index = 0; index < scenario_.events.size(); ++index) {

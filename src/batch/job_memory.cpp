@@ -31,19 +31,6 @@ void use_huge_pages() {
   std::free(reserve);
 }
 
-void unshare_huge_pages() {
-  constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
-  // MADV_COLLAPSE of Linux 6.1.
-  constexpr int kCollapseAdvice = 25;
-  const struct mallinfo2 heap = mallinfo2();
-  char* const heap_end = static_cast<char*>(sbrk(0));
-  auto* page = static_cast<char*>(boost::alignment::align_down(heap_end - heap.arena, kHugePageBytes)) + kHugePageBytes;
-  for (; page + kHugePageBytes <= heap_end - heap.keepcost; page += kHugePageBytes) {
-    madvise(page, getpagesize(), MADV_POPULATE_WRITE);
-    madvise(page, kHugePageBytes, kCollapseAdvice);
-  }
-}
-
 double estimate_run_bytes(const Scenario& scenario) {
   constexpr double kFixedBytes = 30e6;
   constexpr double kNodeBytes = 300e3;

@@ -13,9 +13,6 @@ void release_excess_memory();
 /// Gives the heap's next gigabytes huge pages, which make fork() and exit cheap. They double a run's memory, because
 /// the nodes reserve buffers that they never touch. Requires retain_freed_memory().
 void use_huge_pages();
-/// In a forked process, copies each huge page of the heap that is in use. The first write to a shared huge page would
-/// split it, and each of its small pages would then take a fault of its own.
-void unshare_huge_pages();
 
 /// Returns the memory of a MemoryRun of `scenario` in which each sensor captures one record.
 [[nodiscard]] double estimate_run_bytes(const Scenario& scenario);
