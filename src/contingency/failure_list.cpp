@@ -18,7 +18,7 @@ class FailureList {
     std::string role_name(get_name(role));
     role_name[0] = static_cast<char>(std::toupper(role_name[0]));
     const char* const participle = type == kCrash ? "crashed" : type == kPause ? "paused" : "cut off";
-    for (NodeId node = 0; node < plant_.layout.get_node_count(); ++node) {
+    for (NodeId node = 0; std::cmp_less(node, plant_.layout.get_node_count()); ++node) {
       if (plant_.layout.get_role(node) == role)
         add_failure({.type = type, .target = node, .direction = direction}, role_name + " " + participle);
     }
@@ -27,7 +27,7 @@ class FailureList {
   void add_link_failures(Direction direction) {
     for (const LanId lan : {0, 1}) {
       const std::vector<Device>& devices = plant_.topology[lan].devices;
-      for (DeviceId device = 0; device < devices.size(); ++device) {
+      for (DeviceId device = 0; std::cmp_less(device, devices.size()); ++device) {
         if (devices[device].parent != kNoDevice)
           add_failure({.type = kLinkDown, .target = device, .lan = lan, .direction = direction}, "Link down");
       }
@@ -36,7 +36,8 @@ class FailureList {
 
   void add_switch_failures() {
     for (const LanId lan : {0, 1}) {
-      for (DeviceId device = plant_.layout.get_node_count(); device < plant_.topology[lan].devices.size(); ++device)
+      for (DeviceId device = plant_.layout.get_node_count(); std::cmp_less(device, plant_.topology[lan].devices.size());
+           ++device)
         add_failure({.type = kSwitchReboot, .target = device, .lan = lan}, "Switch rebooted");
     }
   }

@@ -49,7 +49,7 @@ Footprint find_footprint(const PlantConfig& plant, const Failure& failure) {
   std::vector<std::string> event_signatures;
   for (const Event& event : failure.events) {
     std::array<int, get_enum_names(NodeRole{}).size()> role_counts{};
-    for (NodeId node = 0; node < layout.get_node_count(); ++node) {
+    for (NodeId node = 0; std::cmp_less(node, layout.get_node_count()); ++node) {
       if (!is_behind(plant.topology[event.lan], node, event.target)) continue;
       add_node(plant, node, footprint);
       ++role_counts[static_cast<std::size_t>(layout.get_role(node))];

@@ -20,6 +20,7 @@ CAMPAIGN = ("campaign", "--runs", 6, "--set", "plant.unit_count=1")
 FAILING_CAMPAIGN = ("campaign", "--runs", 1, "--set", "network.unit_uplink_delay_us=500", "--set", "duration_ms=1000")
 SEPARATE_SWEEP = ("sweep", "scenario.toml", "--vary", "seed=1:6:1")
 FORKED_SWEEP = ("sweep", "scenario.toml", "--vary", "event.1.at_ms=100:105:1")
+STUDY = ("contingency", "scenario.toml", "--at-ms", 2800, "--shard", "1/12")
 
 
 def list_descendants(process_id, depth):
@@ -44,9 +45,11 @@ def read_results(directory):
     (SEPARATE_SWEEP, 1, signal.SIGTERM, 0),
     (FORKED_SWEEP, 1, signal.SIGKILL, 0),
     (FORKED_SWEEP, 2, signal.SIGKILL, 0),
+    (STUDY, 1, signal.SIGKILL, 0),
+    (STUDY, 2, signal.SIGKILL, 0),
 ])
 def test_signals_to_workers_change_no_result(arguments, depth, signal_number, expected_status):
-    """`depth` 2 selects a forked point of a sweep, or a candidate of the shrinker."""
+    """`depth` 2 selects a forked point or case, or a candidate of the shrinker."""
     write_scenario(SCENARIO)
     signalled_ids: set[int] = set()
     max_signal_count = 2 if signal_number == signal.SIGSTOP else 5

@@ -331,6 +331,14 @@ def test_command_of_a_sweep_point_loads_the_plugin_of_the_scenario():
         assert point["digest"] in program.run_peerex(*shlex.split(point["command"])[1:], "--force").stdout
 
 
+def test_command_of_a_contingency_case_loads_the_plugin_of_the_scenario():
+    build_plugin(EXAMPLE)
+    run_peerex("contingency", write_scenario("duration_ms = 200\n" + PLANT), "--shard", "1/30", "--jobs", 2,
+               "--allow-plugins", "--output", "out")
+    case = json.loads(Path("out/contingency.json").read_text())["cases"][1]
+    assert case["digest"] in program.run_peerex(*shlex.split(case["command"])[1:]).stdout
+
+
 def find_twin_process(parent_id: int) -> int | None:
     for path in Path(f"/proc/{parent_id}/task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
