@@ -34,7 +34,7 @@ They are the largest cost of the batch layer. The first write to a shared huge p
 |---|---|---|---|---|---|
 | Small pages | 1.44 | 11.54 | 7.19 | 6.72 | 252,000 |
 | Huge pages, copy-on-write (kept) | 1.51 | 11.09 | 6.92 | 6.51 | 163,000 |
-| Huge pages, all copied after the fork with `MADV_COLLAPSE` | 2.47 | 10.63 | 6.86 | 6.65 | 38,000 |
+| Huge pages, all copied after the fork with `MADV_COLLAPSE` (commit 84455abc) | 2.47 | 10.63 | 6.86 | 6.65 | 38,000 |
 
 Copying at once removes most faults, and also makes the user time 10% shorter, probably through fewer TLB misses. But it takes 1.2 to 1.5 s, because it also copies
 the buffers that the nodes reserve and never touch. If the state of a cycle were contiguous, copying only that could keep most of the gain.
