@@ -37,7 +37,8 @@ constexpr double kMinStepErrorPu = 1e-5;
 constexpr double kCurvature = 0.4;
 /// With a larger uncertainty, the filter can converge on the wrong side of a rotor angle of 90 degrees.
 constexpr double kMaxTrackingUncertaintyPu = 0.1;
-constexpr double kDifferenceStepPu = 1e-6;
+/// A power of 2, by which a division is a multiplication.
+constexpr double kDifferenceStepPu = 0x1p-20;
 
 constexpr double compute_square(double value) { return value * value; }
 
@@ -196,6 +197,7 @@ FluxObserver::Linearisation FluxObserver::linearise(double field_voltage_pu) con
   const Response response = compute_response(fluxes_, field_voltage_pu);
   Linearisation model{.field_current_pu = response.field_current_pu, .voltage_pu = response.voltage_pu};
   for (std::size_t column = 0; column < kFluxCount; ++column) {
+    if (step_gains_[column] == 0) continue;
     Vector fluxes = fluxes_;
     fluxes[column] += kDifferenceStepPu;
     const Response changed = compute_response(fluxes, field_voltage_pu);

@@ -100,6 +100,34 @@ void SensorSupervisor::update_frozen_mask(const Samples& samples, std::uint8_t f
                  });
 }
 
+std::optional<Measurement> SensorSupervisor::vote_currents(const Samples& samples, std::uint8_t newest_mask,
+                                                           const SelectedMeasurement& selected) const {
+  const double min_voltage_pu = std::max(FluxObserver::kMinVoltagePu, tolerance_pu_ / 2);
+  const std::uint8_t usable_mask = filter_sensors(newest_mask, [&](int index) {
+    return states_[index].unchanged_cycle_count == 0 &&
+           std::abs(samples[index].values[kVoltageIndex]) >= min_voltage_pu;
+  });
+  Measurement median = selected.measurement;
+  // Sensors that all agree need no second vote.
+  if (std::popcount(find_near_sensors(samples, usable_mask, median.voltage_pu, tolerance_pu_ / 2)) ==
+      selected.sample_count) {
+    median.active_power_pu /= median.voltage_pu;
+    median.reactive_power_pu /= median.voltage_pu;
+    return median;
+  }
+  // A voltage transformer's gain cancels in power over voltage, so even an excluded sensor gives the stator current.
+  Samples currents;
+  for (std::size_t index = 0; index < currents.size(); ++index) {
+    if (!has_bit(newest_mask, index)) continue;
+    currents[index] = {0, samples[index].values};
+    SampleValues& values = currents[index].values;
+    values[kActivePowerIndex] /= values[kVoltageIndex];
+    values[kReactivePowerIndex] /= values[kVoltageIndex];
+  }
+  const std::optional<SelectedMeasurement> vote = select_measurement(currents, 0, ~usable_mask);
+  return vote ? std::optional(vote->measurement) : std::nullopt;
+}
+
 VoltageEstimate SensorSupervisor::update_estimate(const Samples& samples, std::uint8_t fresh_mask,
                                                   const SelectedMeasurement& selected) {
   const Cycle oldest_cycle = selected.oldest_sample_cycle;
@@ -108,22 +136,11 @@ VoltageEstimate SensorSupervisor::update_estimate(const Samples& samples, std::u
   const Cycle cycle = oldest_cycle + (newer_mask != 0 ? 1 : 0);
   if (cycle == estimate_cycle_) return estimate_;
 
-  // A voltage transformer's gain cancels in power over voltage, so even an excluded sensor gives the stator current.
-  Samples currents = samples;
-  const double min_voltage_pu = std::max(FluxObserver::kMinVoltagePu, tolerance_pu_ / 2);
-  const std::uint8_t unusable_mask = filter_sensors(fresh_mask, [&](int index) {
-    SampleValues& values = currents[index].values;
-    if (currents[index].cycle != cycle) currents[index].cycle = kNoCycle;
-    values[kActivePowerIndex] /= values[kVoltageIndex];
-    values[kReactivePowerIndex] /= values[kVoltageIndex];
-    return states_[index].unchanged_cycle_count > 0 || std::abs(values[kVoltageIndex]) < min_voltage_pu;
-  });
-  const std::optional<SelectedMeasurement> vote = select_measurement(currents, cycle, unusable_mask);
-  if (!vote) return {};
-  const Measurement& inputs = vote->measurement;
+  const std::optional<Measurement> inputs = vote_currents(samples, newer_mask != 0 ? newer_mask : fresh_mask, selected);
+  if (!inputs) return {};
   const Cycle missed_cycle_count = std::abs(cycle - std::exchange(estimate_cycle_, cycle) - 1);
   const VoltageEstimate previous = std::exchange(
-      estimate_, observer_.update(inputs, {inputs.active_power_pu, -inputs.reactive_power_pu}, missed_cycle_count));
+      estimate_, observer_.update(*inputs, {inputs->active_power_pu, -inputs->reactive_power_pu}, missed_cycle_count));
   if (newer_mask == 0) return estimate_;
   return {estimate_.voltage_pu,
           std::max(estimate_.uncertainty_pu,

@@ -46,6 +46,9 @@ class SensorSupervisor {
   };
 
   void update_frozen_mask(const Samples& samples, std::uint8_t fresh_mask);
+  /// Returns the median of the samples in `newest_mask`, with each power divided by its voltage.
+  [[nodiscard]] std::optional<Measurement> vote_currents(const Samples& samples, std::uint8_t newest_mask,
+                                                         const SelectedMeasurement& selected) const;
   /// Returns an estimate that holds for each sample of `selected`.
   VoltageEstimate update_estimate(const Samples& samples, std::uint8_t fresh_mask, const SelectedMeasurement& selected);
   /// Returns the next implausible_mask_.
