@@ -49,7 +49,7 @@ local MESSAGES = {
     { 1, "uint8", "sample_count", {}, mask = 0xf0 },
     { false, "uint8", "missing_sensor_mask_low", {}, mask = 0xf0 },
     { false, "uint8", "missing_sensor_mask_high", {}, mask = 0xf0 },
-    { 1, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
+    { false, "uint8", "has_sensor_probation", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_latest", enumerate({ "no", "yes" }), mask = 0x04 },
     { 0, "uint8", "is_target_durable", enumerate({ "no", "yes" }), mask = 0x08 },
     { false, "uint8", "hears_all_peers", enumerate({ "no", "yes" }), mask = 0x08 },
@@ -64,7 +64,7 @@ local MESSAGES = {
   witness = {
     { 0, "uint64", "setpoint_version" }, { 8, "double", "setpoint_pu" }, { 16, "uint8", "mode", MODES },
     { 24, "uint8", "validity", enumerate({ "none", "expired", "current" }) },
-    { 25, "uint8", "heard_mask" }, { 26, "uint8", "probe_mask" }, { 28, "float", "fired_command" },
+    { 25, "uint8", "heard_mask" }, { 26, "uint8", "probe_mask" }, { false, "float", "fired_command" },
   },
   setpoint_request = {
     { 0, "int64", "poll_number" }, { 8, "uint64", "setpoint_version" }, { 16, "double", "setpoint_pu" },

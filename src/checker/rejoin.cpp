@@ -8,16 +8,14 @@ namespace {
 constexpr Clause kCommandWhileJoining{"command_while_joining", true};
 constexpr Clause kStateMismatch{"state_mismatch", true};
 constexpr Clause kSlowRejoin{"slow_rejoin"};
-/// An excluded sensor counts again once it has been right for this long.
-constexpr TimeNs kSensorRecoveryNs = 20 * kMillisecond;
 
-/// Returns when several sensors have just been wrong, which is beyond the premise, and `controller` hears no other.
+/// Returns when several sensors are wrong, which is beyond the premise, and `controller` hears no other.
 IntervalSet find_voltage_shortages(const UnitEvidence& evidence, NodeId controller) {
   const FaultTimeline& faults = evidence.station.faults;
   std::vector<IntervalSet> excluded;
   IntervalSet has_voltage;
   for (const NodeId sensor : evidence.get_nodes(NodeRole::kSensor)) {
-    excluded.push_back(faults.get_node(sensor).get_intervals(EventType::kSensorFault).widen(0, kSensorRecoveryNs));
+    excluded.push_back(faults.get_node(sensor).get_intervals(EventType::kSensorFault));
     has_voltage |= ~(excluded.back() | evidence.get_unhealthy(sensor) | faults.find_outages(sensor, controller));
   }
   return find_overlaps(excluded, 2) - has_voltage;

@@ -59,8 +59,6 @@ void CommandVoter::apply_command(const FiringCommand& command) {
 
 Witness CommandVoter::make_witness() const {
   Witness witness{.target = target_, .heard_mask = timely_mask_, .probe_mask = probe_mask_};
-  witness.fired_command =
-      firing_.has_command() ? static_cast<float>(firing_.command) : std::numeric_limits<float>::quiet_NaN();
   if (target_cycle_ != kNoCycle) {
     witness.validity = is_target_current() ? WitnessValidity::kCurrent : WitnessValidity::kExpired;
   }

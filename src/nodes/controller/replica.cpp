@@ -242,7 +242,6 @@ std::optional<RegulatorOutput> Replica::regulate(const ReplicaInput& input) {
   state_.sample_count = input.sample_count;
   state_.excluded_sensor_mask = input.excluded_sensor_mask;
   state_.outvoted_sensor_mask = input.outvoted_sensor_mask;
-  state_.has_sensor_probation = input.has_sensor_probation;
   state_.measurement_code = input.measurement_code;
   state_.regulator_cycle = cycle_;
   return output;

@@ -24,7 +24,6 @@ struct ReplicaInput {
   std::uint8_t sample_count = 0;
   std::uint8_t excluded_sensor_mask = 0;
   std::uint8_t outvoted_sensor_mask = 0;
-  bool has_sensor_probation = false;
   /// The measurement includes samples of the previous cycle.
   bool has_old_samples = false;
   /// It includes one of this cycle, so a joiner can compare it with its peers' measurements.

@@ -46,8 +46,6 @@ struct PeerState {
   std::uint8_t excluded_sensor_mask = 0;
   /// Bit k: the step outvoted sensor k. It is 0 unless a peer is absent or has no vote of its own.
   std::uint8_t outvoted_sensor_mask = 0;
-  /// See SensorSupervisor::has_own_probation().
-  bool has_sensor_probation = false;
   /// Bit k: the step began from a vote that included the state of driving controller k. 0 if there was no step.
   std::uint8_t source_mask = 0;
   /// While driving: `target` is synced. While joining: it was committed, that is, in force and synced by a quorum.
@@ -91,9 +89,7 @@ struct Witness {
   std::uint8_t heard_mask = 0;
   /// Bit k: a probe of controller k arrived in this cycle, as timely as a command must be.
   std::uint8_t probe_mask = 0;
-  std::uint8_t padding = 0;
-  /// The command that the bridge fires or holds at the end of this cycle, without its trim. NaN before its first.
-  float fired_command = 0;
+  std::array<std::uint8_t, 5> padding{};
 };
 
 }  // namespace peerex

@@ -18,7 +18,7 @@ struct PeerStateMessage {
   bool is_target_durable : 1 = false;
   std::uint8_t source_mask : kControllersPerUnit = 0;
   SetpointOrigin origin : 2 = SetpointOrigin::kNone;
-  bool has_sensor_probation : 1 = false;
+  std::uint8_t origin_padding : 1 = 0;
   bool has_sensor_vote : 1 = false;
   std::uint8_t sample_count : 4 = 0;
   ControlMode mode : 3 = ControlMode::kVoltage;
@@ -78,7 +78,6 @@ template <typename Target, typename Source>
       .is_target_durable = state.is_target_durable,
       .source_mask = state.source_mask,
       .origin = state.origin,
-      .has_sensor_probation = state.has_sensor_probation,
       .has_sensor_vote = state.has_sensor_vote,
       .sample_count = state.sample_count,
       .mode = state.target.mode,
@@ -104,7 +103,6 @@ template <typename Target, typename Source>
           .sample_count = message.sample_count,
           .excluded_sensor_mask = message.excluded_sensor_mask,
           .outvoted_sensor_mask = static_cast<std::uint8_t>(measurement_bits >> kOutvotedMaskShift),
-          .has_sensor_probation = message.has_sensor_probation,
           .source_mask = message.source_mask,
           .is_target_durable = message.is_target_durable,
           .is_target_latest = message.is_target_latest,
