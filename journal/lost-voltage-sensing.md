@@ -1,5 +1,7 @@
 # Lost voltage sensing
 
+[One observer](one-voltage-observer.md) has since replaced these rules.
+
 ## Problem
 
 The median of six sensors outvotes two. With all voltage inputs at 0 the regulator forced the field to 1.29 pu of terminal

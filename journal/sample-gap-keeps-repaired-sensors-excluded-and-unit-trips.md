@@ -1,4 +1,6 @@
-# After a sample gap, repaired sensors stay excluded for 2 s, and two wrong ones can trip the unit (open)
+# After a sample gap, repaired sensors stay excluded for 2 s, and two wrong ones can trip the unit
+
+[One observer](one-voltage-observer.md) has since replaced these rules, and the tests below pass.
 
 - **Found by** a model that tested the fix of `reset-observer-readmits-faulty-sensors.md`.
 - **Cause,** by reading. Readmission waits for the observer. Release 0.2.0 does not trip.

@@ -1,4 +1,6 @@
-# A second sensor fault after an overvoltage tie can trip the unit (open)
+# A second sensor fault after an overvoltage tie can trip the unit
+
+[One observer](one-voltage-observer.md) has since replaced these rules, and the tests below pass.
 
 - **Found by** a model that fixed [the readmission of sensors](repaired-sensors-stay-excluded-and-unit-trips.md), in 5 of 1,600 generated runs. It is a regression from the flux observer.
 - **Symptom:** with an independent supply, half of the sensors are excluded and still read too low when further ones fail. The unit trips on overvoltage or loss of field.

@@ -1,4 +1,6 @@
-# A tie of the sensors hid an overvoltage, and the unit tripped (partly fixed)
+# A tie of the sensors hid an overvoltage, and the unit tripped
+
+[One observer](one-voltage-observer.md) has since replaced these rules, and the tests below pass.
 
 - **Found by** a model that fixed [the tie-break](silent-bridge-disables-sensor-tie-break.md). Release 0.2.0 has it too.
 - **Symptom:** with SEXS and a gain of 0.7 in three of six sensors, a load rejection tripped the unit.

@@ -1,4 +1,6 @@
-# A setpoint step beside silent bridges excluded the three correct sensors (partly fixed)
+# A setpoint step beside silent bridges excluded the three correct sensors
+
+[One observer](one-voltage-observer.md) has since replaced these rules, and the tests below pass.
 
 - **Found by** a model that tested the fix of `silent-bridge-disables-sensor-tie-break.md`, which caused it. With four paused bridges and three drifting
   sensors, the voltage was 10% from the twin's, against 2.4% in release 0.2.0. The verdict was `outside` either way. The finder saw 16 of 1,453 targeted runs and 1 of 804 others get worse.

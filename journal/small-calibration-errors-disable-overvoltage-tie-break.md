@@ -1,4 +1,6 @@
-# Small sensor errors disable the overvoltage tie-break (open)
+# Small sensor errors disable the overvoltage tie-break
+
+[One observer](one-voltage-observer.md) has since replaced these rules, and the tests below pass.
 
 - **Found by** a model that tested [that tie-break](sensor-tie-hides-overvoltage.md). Release 0.2.0 trips too.
 - **Symptom:** with SEXS, three sensors with a gain of 0.5 trip the unit if two others have gains of 1.007 and 0.993, if all six had a gain of 0.981, or if `noise_rms_pu` is 0.02.
