@@ -1,4 +1,4 @@
-# A healthy station fails because of other stations' faults (partly open)
+# A healthy station fails because of other stations' faults
 
 - **Found by** a model that searched the manual for admitted wrong verdicts; confirmed on the program.
 - **Symptom.** All controllers of three stations force their fields for 600 ms. The fourth station's voltage leaves its band, and the cascade gives `fail` instead of `outside`. The exit status is the same.
@@ -8,3 +8,5 @@
 - **Cost.** A station's own, smaller breach during another's is `outside` too.
 - **Open.** The station's own report still says `fail`. By the rule, so does the merged one if capped violations span separate episodes. Both need a further flag in the `machines` row, and so a change of the history's format.
 - **Test.** `tests/system/test_remote_faults.py`; the case of the station's own report is expected to fail.
+
+**Later** closed by [a redesign](cascade-twin-shares-the-grid.md).

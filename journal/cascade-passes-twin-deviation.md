@@ -6,3 +6,5 @@
 - **Fix.** It leaves `voltage` `undecided`, and the summary names the distance. It is not `fail`, because the station still cannot tell the cause.
 - **Cost.** A healthy station that another one's faults move by over 0.2% is `undecided` too.
 - **Test.** `test_cascade_does_not_pass_a_deviation_from_the_twin`.
+
+**Later** closed by [a redesign](cascade-twin-shares-the-grid.md).

@@ -1,4 +1,4 @@
-# A fast transfer into the setpoint range gives a false fail (open)
+# A fast transfer into the setpoint range gives a false fail
 
 Found by a model that tested the latest fixes of the control loop.
 
@@ -11,3 +11,5 @@ for 170 ms, 0.002% from the twin. The previous release gives `outside` here. The
 **Not fixed; no fix was tried.** It needs a bounded allowance for that overshoot.
 
 **Test.** `test_fast_transfer_into_the_setpoint_range_is_outside` in `tests/system/test_voltage_verdicts.py`, expected to fail.
+
+**Later** closed by [a redesign](limits-are-recorded.md).

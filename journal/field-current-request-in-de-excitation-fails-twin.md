@@ -11,3 +11,5 @@ therefore offset the whole ramp that followed, by 0.0009 pu of voltage at 0.3 pu
 envelope's, which gave [more frequent false fails](voltage-request-at-end-of-field-ramp-gives-false-fail.md), so it was removed.
 
 **Test.** `test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample`, expected to fail.
+
+**Later** closed by [a redesign](transfers-between-modes.md).

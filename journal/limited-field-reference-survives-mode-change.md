@@ -1,4 +1,4 @@
-# A limited field-current reference survives a brief change of mode (open)
+# A limited field-current reference survives a brief change of mode
 
 Found by a model that tested the latest fixes of the control loop. The previous release has it too.
 
@@ -12,3 +12,5 @@ measurement from that value with a time constant of 1 s, so the next ramp starts
 change of mode would be a step in the replicated state, which peers take in different cycles. Either needs long campaigns.
 
 **Test.** `test_limited_field_reference_does_not_survive_a_mode_change` in `tests/system/test_voltage_verdicts.py`, expected to fail.
+
+**Later** closed by [a redesign](transfers-between-modes.md).

@@ -5,3 +5,5 @@
 - **Fix.** It was undone, with the filter that had made it necessary.
 - **Cost.** Two rarer false fails are open again.
 - **Test.** `test_lower_setpoint_after_a_soft_start_from_field_current_control_passes`.
+
+**Later** closed by [a redesign](transfers-between-modes.md).

@@ -11,3 +11,5 @@ after the envelope's. It keeps the soft start, while the envelope already requir
 **Fix.** The filter was removed. The window of a few milliseconds that noise causes remains, as in the opposite case.
 
 **Test.** `test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes`.
+
+**Later** closed by [a redesign](transfers-between-modes.md).

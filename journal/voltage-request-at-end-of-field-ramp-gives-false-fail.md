@@ -13,3 +13,5 @@ The regulator then took the transfer ramp, while the envelope still required the
 **Fix, in part.** The filter was removed. The older window of about 6 ms, which noise causes, is open.
 
 **Test.** `test_voltage_request_at_the_end_of_a_field_current_ramp_passes`, whose last case is expected to fail.
+
+**Later** closed by [a redesign](transfers-between-modes.md).

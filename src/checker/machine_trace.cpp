@@ -290,6 +290,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   DisplacementTracker displacement(evidence, trace);
   GridSourceCursor grid(station.run.get_scenario());
   const bool has_twin_failures = station.run.has_twin_failures();
+  const bool has_cascade_twin = station.run.get_scenario().station && !station.run.has_voltage_causes();
   Cycle next_cycle = evidence.find_next_cycle(station.window.start_ns);
   const auto throw_missing_row = [&] {
     throw EvidenceError("the history has no machines row for {} in cycle {}", get_unit_name(evidence.unit), next_cycle);
@@ -309,6 +310,9 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     }
     if (row.twin_stopped != 0 || row.twin_plugin_failure != 0) add_plugin_failure(time_ns, row, trace);
     if (row.remote_failed != 0) trace.remote_failure_times.add(cycle);
+    if (row.remote_displaced != 0 ||
+        (has_cascade_twin && compute_twin_deviation_pct(row, station.plant) > kMaxTwinDeviationPct))
+      trace.remote_displacements.add({time_ns, time_ns + kSettlingNs});
     previous = row;
     displacement.add_row(time_ns, row);
     if (time_ns < in_service_ns || row.trip_mask != 0) return;

@@ -40,6 +40,8 @@ struct MachineTrace {
   /// The rows with MachineObservation::remote_failed, and this unit's episodes around them, as in `failures`.
   IntervalSet remote_failure_times;
   std::vector<Episode> remote_failures;
+  /// From each row with MachineObservation::remote_displaced, until kSettlingNs later.
+  IntervalSet remote_displacements;
   /// When the twin tripped or slipped a pole.
   std::vector<TimeNs> twin_failures_ns;
   /// The first row with MachineObservation::twin_stopped.

@@ -56,7 +56,6 @@ struct Violation {
 inline constexpr std::string_view kTwinStoppedText = "a plug-in stopped the twin";
 inline constexpr std::string_view kUnstableText = "the final operating point is not stable";
 inline constexpr std::string_view kNoEquilibriumText = "the final setpoints and grid have no equilibrium";
-inline constexpr std::string_view kCascadeDeviationText = "the voltage has left the twin's";
 inline constexpr std::string_view kOpenLoopText = "faults beyond the premise can leave the voltage unregulated";
 inline constexpr std::string_view kEventNotStartedText = "an event never started";
 inline constexpr std::string_view kProbePluginFailedText = "a plug-in failed in the stability test";

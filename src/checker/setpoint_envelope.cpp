@@ -94,13 +94,14 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
   state_.tracked_field_current_pu +=
       (row.field_current_pu - state_.tracked_field_current_pu) * cycle_s_ / kFieldTrackingTimeS;
   state_.change_width_pu *= decay_factor_;
+  range_entry_pu_ *= decay_factor_;
 
   if (setpoint_.mode == ControlMode::kOff && !is_closed) {
     // De-excitation is an order and no disturbance, so there is no earlier operating point to return to.
     state_.tracked_field_current_pu = row.field_current_pu;
     return follow_de_excitation(voltage_pu);
   }
-  const bool is_flashing = state_.sequence == Sequence::kSoftStart &&
+  const bool is_flashing = state_.sequence != Sequence::kNone && !is_closed &&
                            voltage_pu < config_.get_flashing_ratio(setpoint_) * config_.flashing_end_pu;
   if (is_flashing) state_.voltage.restart(voltage_pu, voltage_pu);
   const auto limit_to_range = [&](double target_pu) {
@@ -149,9 +150,7 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
 }
 
 void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
-  // Once a soft start has reached a target, the regulator may have ended it, so the slower of the two ramps applies.
-  const bool keeps_soft_start = is_soft_start_rising() || (state_.sequence == Sequence::kSoftStart &&
-                                                           config_.soft_start_ramp_pu_s <= config_.transfer_ramp_pu_s);
+  const Sequence sequence = is_soft_start_rising() ? Sequence::kSoftStart : select_slower_sequence();
   state_.change_width_pu = std::max(state_.change_width_pu, state_.voltage.high_pu - state_.voltage.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
     state_.field_current.restart(state_.tracked_field_current_pu, row.field_current_pu);
@@ -161,7 +160,12 @@ void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObserv
     // The regulator may have ended that sequence, and so be anywhere between the ramp and the setpoint.
     state_.voltage.second_ramp_pu = previous.value_pu;
   }
-  begin_sequence(keeps_soft_start ? Sequence::kSoftStart : Sequence::kTransfer);
+  begin_sequence(sequence);
+}
+
+SetpointEnvelope::Sequence SetpointEnvelope::select_slower_sequence() const {
+  const bool is_soft_start_slower = config_.soft_start_ramp_pu_s <= config_.transfer_ramp_pu_s;
+  return state_.sequence == Sequence::kSoftStart && is_soft_start_slower ? Sequence::kSoftStart : Sequence::kTransfer;
 }
 
 void SetpointEnvelope::begin_sequence(Sequence sequence) {
@@ -217,7 +221,11 @@ EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const Mac
     setpoint_pu = std::abs(row.active_power_pu) * std::sqrt(1 - setpoint_pu * setpoint_pu) / setpoint_pu;
   // The voltage that gives the requested reactive power at the present bus voltage.
   const double target_pu = voltage_pu + reactance_pu_ * (setpoint_pu - row.reactive_power_pu);
-  if (is_new) state_.change_width_pu = std::max(state_.change_width_pu, std::abs(target_pu - voltage_pu));
+  if (is_new) {
+    state_.change_width_pu = std::max(state_.change_width_pu, std::abs(target_pu - voltage_pu));
+    range_entry_pu_ =
+        std::max({range_entry_pu_, config_.setpoint_min_pu - voltage_pu, voltage_pu - config_.setpoint_max_pu});
+  }
   advance_voltage(time_ns, row, target_pu, reactive_decay_factor_);
   double bound_distance_pu = HUGE_VAL;
   if (target_pu > config_.setpoint_max_pu) bound_distance_pu = config_.setpoint_max_pu - voltage_pu;
@@ -228,25 +236,21 @@ EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const Mac
           .decay_factor = reactive_decay_factor_,
           .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
           .is_changing = state_.voltage.ramp_pu != target_pu,
-          .setpoint_bound_distance_pu = bound_distance_pu - kVoltageBandPu};
+          .setpoint_bound_distance_pu = bound_distance_pu - kVoltageBandPu - kOvershootRatio * range_entry_pu_};
 }
 
 EnvelopeSample SetpointEnvelope::follow_field_current(const MachineObservation& row, bool is_flashing) {
   if (is_flashing) state_.field_current.restart(row.field_current_pu, row.field_current_pu);
   state_.field_current.advance(setpoint_.value_pu, config_.field_ramp_pu_s * cycle_s_, decay_factor_);
-  const bool has_arrived = state_.field_current.ramp_pu == setpoint_.value_pu;
-  if (row.breaker_closed == 0 && config_.get_flashing_ratio(setpoint_) < 1) {
-    begin_sequence(Sequence::kSoftStart);
-  } else if (has_arrived && !is_flashing) {
-    begin_sequence(Sequence::kTransfer);
-  }
+  const bool needs_soft_start = row.breaker_closed == 0 && config_.get_flashing_ratio(setpoint_) < 1;
+  begin_sequence(needs_soft_start ? Sequence::kSoftStart : select_slower_sequence());
   return {.quantity = {"field current", row.field_current_pu, setpoint_.value_pu, kFieldCurrentBandPu},
           .excess_pu = (state_.field_current.compute_distance_pu(row.field_current_pu) - kFieldCurrentBandPu) /
                        kFieldCurrentPerVoltage,
           .width_pu = (state_.field_current.high_pu - state_.field_current.low_pu) / kFieldCurrentPerVoltage +
                       state_.change_width_pu,
           .decay_factor = decay_factor_,
-          .is_changing = !has_arrived,
+          .is_changing = state_.field_current.ramp_pu != setpoint_.value_pu,
           .is_field_current_mode = true};
 }
 

@@ -11,6 +11,9 @@
 
 namespace peerex {
 
+/// The part of a setpoint change by which it may overshoot.
+inline constexpr double kOvershootRatio = 0.1;
+
 /// From `time_ns` on, `setpoint` is the highest version that a bridge of the unit has applied.
 struct SetpointChange {
   TimeNs time_ns = 0;
@@ -40,7 +43,7 @@ struct EnvelopeSample {
   /// The setpoint changed in this cycle, or its ramp has not ended.
   bool is_changing = false;
   /// If the reactive-power setpoint needs a voltage beyond setpoint_min_pu or setpoint_max_pu: how far the voltage is
-  /// inside that bound, less the band. Otherwise infinite.
+  /// inside that bound, less the band and the overshoot of a move into that range. Otherwise infinite.
   double setpoint_bound_distance_pu = HUGE_VAL;
   bool is_field_current_mode = false;
 };
@@ -101,6 +104,8 @@ class SetpointEnvelope {
   void start(const MachineObservation& row, double voltage_pu);
   void change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu);
   void begin_sequence(Sequence sequence);
+  /// Returns the sequence of a regulator that may have ended its soft start.
+  [[nodiscard]] Sequence select_slower_sequence() const;
   /// Returns whether a soft start's ramp has yet to reach the lowest target since it began.
   [[nodiscard]] bool is_soft_start_rising() const;
   [[nodiscard]] double get_voltage_rate_pu_s(const MachineObservation& row) const;
@@ -124,6 +129,8 @@ class SetpointEnvelope {
   bool starts_synchronised_;
   const State* earlier_state_;
   State state_;
+  /// What is left of the move into the range of setpoints that a reactive-power request caused.
+  double range_entry_pu_ = 0;
 };
 
 /// Returns the factor by which an allowance with `time_constant_s` decays in one cycle.

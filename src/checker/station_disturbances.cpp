@@ -169,7 +169,7 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       switchings.add({time_ns - station.cycle_ns + 1, time_ns + station.cycle_ns});
       if (time_ns < trace.trip_ns) causes.add({time_ns, time_ns + 1});
     }
-    causes |= trace.large_setpoint_changes | trace.remote_failure_times;
+    causes |= trace.large_setpoint_changes | trace.remote_failure_times | trace.remote_displacements;
     twin_diverged |= trace.diverged | trace.displaced;
     if (!trace.failures.empty()) twin_diverged.add({trace.failures.front().interval.start_ns, kNever});
     if (!trace.remote_failures.empty()) twin_diverged.add({trace.remote_failures.front().interval.start_ns, kNever});
@@ -267,12 +267,13 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
   power_pu_ = initial.active_power_pu;
 }
 
-double DisturbanceAllowance::RecentSpan::add_change(double change, double decay_factor) {
+void RecentSpan::add_value(double value, double decay_factor, bool is_counted) {
   // The offset keeps a decaying distance out of the subnormal range, where arithmetic is slow.
   constexpr double kOffset = 1e-30;
-  above = std::max(above * decay_factor - change - kOffset, 0.0);
-  below = std::max(below * decay_factor + change - kOffset, 0.0);
-  return above + below;
+  const double change = value_ && is_counted ? value - *value_ : 0;
+  value_ = value;
+  above_ = std::max(above_ * decay_factor - change - kOffset, 0.0);
+  below_ = std::max(below_ * decay_factor + change - kOffset, 0.0);
 }
 
 double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& row) {
@@ -280,14 +281,13 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   const bool had_event = segments[segment_index_].value_pu.has_value();
   while (segment_index_ + 1 < segments.size() && segments[segment_index_ + 1].start_ns <= time_ns) ++segment_index_;
   const GridSource recorded = source_cursor_.read_source(time_ns);
-  if (!has_previous_row_) source_ = recorded;
-  const GridSource source{segments[segment_index_].get_voltage_pu(time_ns, recorded.voltage_pu),
-                          recorded.speed_deviation_pu};
-  const double source_change_pu = source.voltage_pu - source_.voltage_pu;
+  if (!has_previous_row_) source_voltage_pu_ = recorded.voltage_pu;
+  const double source_pu = segments[segment_index_].get_voltage_pu(time_ns, recorded.voltage_pu);
+  const double source_change_pu = source_pu - std::exchange(source_voltage_pu_, source_pu);
   const bool is_event_change = had_event || segments[segment_index_].value_pu;
-  const double profile_pu =
-      voltage_span_.add_change(is_event_change ? 0 : source_change_pu, decay_factor_) +
-      speed_span_.add_change(source.speed_deviation_pu - source_.speed_deviation_pu, decay_factor_) / kSpeedPerVoltage;
+  voltage_span_.add_value(source_pu, decay_factor_, !is_event_change);
+  speed_span_.add_value(recorded.speed_deviation_pu, decay_factor_);
+  const double profile_pu = voltage_span_.get_span() + speed_span_.get_span() / kSpeedPerVoltage;
   const bool is_switching = disturbances_.switchings.contains(time_ns);
   double gain_pu = is_event_change ? std::abs(source_change_pu) : 0;
   const double compensated_voltage_pu = compensate_voltage(row, droop_pu_);
@@ -305,8 +305,7 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   voltage_pu_ = row.voltage_pu;
   compensated_voltage_pu_ = compensated_voltage_pu;
   power_pu_ = row.active_power_pu;
-  slip_pu_ = row.speed_deviation_pu - source.speed_deviation_pu;
-  source_ = source;
+  slip_pu_ = row.speed_deviation_pu - recorded.speed_deviation_pu;
   if (std::isnan(gain_pu)) gain_pu = 0;
 
   fault_gain_pu_ = disturbances_.grid_faults.contains(time_ns)

@@ -65,6 +65,20 @@ struct StationDisturbances {
   std::vector<IntervalSet> explained_times_;
 };
 
+/// The span of a quantity's recent values, whose ends relax towards its present value. A step or a ramp counts as in
+/// G, but noise counts only by its amplitude, however many rows it has.
+class RecentSpan {
+ public:
+  /// Unless `is_counted`, the change from the previous value does not widen the span.
+  void add_value(double value, double decay_factor, bool is_counted = true);
+  [[nodiscard]] double get_span() const { return above_ + below_; }
+
+ private:
+  std::optional<double> value_;
+  double above_ = 0;
+  double below_ = 0;
+};
+
 /// The allowance G of docs/guarantees.md: it gains the size of each disturbance of one unit, and decays.
 class DisturbanceAllowance {
  public:
@@ -82,16 +96,6 @@ class DisturbanceAllowance {
   void set_fault_gain_pu(double gain_pu) { fault_gain_pu_ = gain_pu; }
 
  private:
-  /// The span of a quantity's recent values, whose ends relax towards its present value. A step or a ramp counts as in
-  /// G, but noise counts only by its amplitude, however many rows it has.
-  struct RecentSpan {
-    double above = 0;
-    double below = 0;
-
-    /// Returns the span.
-    double add_change(double change, double decay_factor);
-  };
-
   const StationDisturbances& disturbances_;
   double droop_pu_;
   /// generator.xd_p over xd_pp.
@@ -110,7 +114,7 @@ class DisturbanceAllowance {
   double slip_pu_ = 0;
   GridSourceCursor source_cursor_;
   /// At the last row, with the grid_voltage events.
-  GridSource source_;
+  double source_voltage_pu_ = 0;
   RecentSpan voltage_span_;
   RecentSpan speed_span_;
 };

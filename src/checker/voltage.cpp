@@ -10,12 +10,11 @@ constexpr Clause kOutOfBand{"out_of_band"};
 constexpr Clause kTwinDeviation{"twin_deviation"};
 constexpr Clause kUndampedOscillation{kUndampedOscillationClause};
 constexpr Clause kLimited{.name = kLimitedClause, .is_irreparable = true};
+constexpr const char* kRemoteCauseText = "; faults in another station can have moved the grid";
 
 /// The band, the damping and the twin.
 constexpr int kChecksPerRow = 3;
 constexpr double kMaxErrorPct = 1;
-/// The part of a setpoint change by which it may overshoot.
-constexpr double kOvershootRatio = 0.1;
 /// From peak to peak. Sensor noise causes swings of a tenth of these.
 constexpr double kMinVoltageSwingPu = 0.002;
 constexpr double kMinSpeedSwingPu = 0.0001;
@@ -23,8 +22,8 @@ constexpr double kMinSpeedSwingPu = 0.0001;
 constexpr double kMinFieldVoltageSwingPu = 2;
 /// The swing of the field voltage with which a regulator of a high gain answers a disturbance of 1 pu.
 constexpr double kFieldVoltagePerVoltage = 400;
-/// Below this part of the variance of the voltage, the twin does not share a swing.
-constexpr double kSteadyTwinVarianceRatio = 1.0 / 16;
+/// Below this part of the recent span of the voltage, the twin does not share a swing.
+constexpr double kSteadyTwinSpanRatio = 0.25;
 /// A unit must have settled in this last part of the run.
 constexpr TimeNs kFinalIntervalNs = kSecond;
 /// Noise makes a limiter release its hold for single cycles.
@@ -56,7 +55,7 @@ constexpr std::size_t kSetpointRangeIndex = kLimits.size() - 1;
 
 /// Returns when each limit before kSetpointRangeIndex acted in a healthy controller that was driving, or faults beyond
 /// the premise interrupted it.
-std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
+std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless) {
   std::vector<IntervalSet> limits;
   for (std::size_t index = 0; index < kLimiterCount; ++index) {
     IntervalSet& times = limits.emplace_back();
@@ -72,6 +71,10 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
       }
     }
   }
+  // Before history format version 4, the volts_per_hertz limiter hid those that it overrode.
+  if (!evidence.station.run.has_voltage_causes())
+    limits[static_cast<std::size_t>(Limiter::kUnderExcitation)] |=
+        limits[static_cast<std::size_t>(Limiter::kVoltsPerHertz)];
   const TimeNs first_row_ns = evidence.get_cycle_start_ns(evidence.find_next_cycle(evidence.station.window.start_ns));
   for (IntervalSet& times : limits) {
     // The machine's first row precedes the controllers' first, which shows the limit that acts on that sample.
@@ -81,34 +84,13 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence) {
       if (times.contains(interruption.start_ns))
         times.add({interruption.start_ns, interruption.end_ns + kLimiterGapNs});
     }
+    // A regulator without state ramps from the values at which the limit had held the unit.
+    for (const TimeInterval& loss : stateless) {
+      if (times.contains(loss.start_ns)) times.add({loss.start_ns, loss.end_ns + kControlLossSettlingNs});
+    }
   }
   return limits;
 }
-
-/// Returns when a regulator that faults left without state ramps from the values at which a limit had held the unit.
-IntervalSet find_restart_ramps(const IntervalSet& stateless, std::span<const IntervalSet> limits) {
-  IntervalSet ramps;
-  for (const TimeInterval& loss : stateless) {
-    if (std::ranges::any_of(limits, [&](const IntervalSet& times) { return times.contains(loss.start_ns); }))
-      ramps.add({loss.start_ns, loss.end_ns + kControlLossSettlingNs});
-  }
-  return ramps;
-}
-
-/// The variance of a quantity's recent values, weighted exponentially.
-struct RecentVariance {
-  double mean = std::nan("");
-  double variance = 0;
-
-  void add_value(double value, double decay_factor) {
-    // The floor keeps a decaying variance out of the subnormal range, where arithmetic is slow.
-    constexpr double kMinVariance = 1e-30;
-    if (std::isnan(mean)) mean = value;
-    const double difference = value - mean;
-    mean += (1 - decay_factor) * difference;
-    variance = std::max(kMinVariance, decay_factor * variance + (1 - decay_factor) * difference * difference);
-  }
-};
 
 class VoltageChecker {
  public:
@@ -119,11 +101,9 @@ class VoltageChecker {
         trace_(disturbances.traces[evidence.unit]),
         unit_name_(get_unit_name(evidence.unit)),
         in_service_ns_(assessment.in_service_ns),
-        is_in_cascade_(evidence.station.run.get_scenario().station.has_value()),
         envelope_(make_setpoint_envelope(evidence, trace_)),
         allowance_(evidence.station, disturbances, evidence.unit),
-        limits_(find_limit_times(evidence)),
-        restart_ramps_(find_restart_ramps(trace_.stateless, limits_)),
+        limits_(find_limit_times(evidence, trace_.stateless)),
         earlier_state_(find_carried_voltage_state(evidence)),
         metrics_(assessment.metrics),
         voltage_limits_(assessment.voltage_limits),
@@ -141,7 +121,8 @@ class VoltageChecker {
     const auto get_name = [this] { return unit_name_; };
     if (sample.voltage_error_pct)
       raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
-    if (row.twin_stopped != 0 && is_any_unit_displaced(time_ns)) {
+    const auto is_displaced = [&](const MachineTrace& trace) { return trace.displaced.contains(time_ns); };
+    if (row.twin_stopped != 0 && std::ranges::any_of(disturbances_.traces, is_displaced)) {
       // Only the twin shows how far such faults have moved the common bus, and for how long.
       add_voltage_limits(time_ns, row, sample, std::nan(""));
       return;
@@ -165,35 +146,23 @@ class VoltageChecker {
     }
 
     const TimeInterval cycle{time_ns, time_ns + evidence_.cycle_ns};
-    const bool is_beyond_band = sample.voltage_error_pct > kMaxErrorPct;
     const double excess_pu = sample.excess_pu - allowance_pu;
     log_.add_value("unexcused_error_pct", kMaxErrorPct + 100 * excess_pu, kMaxErrorPct);
-    if (excess_pu <= 0 || !restart_ramps_.contains(time_ns)) {
-      state_.below_setpoint.excess_pu *= sample.decay_factor;
-      state_.above_setpoint.excess_pu *= sample.decay_factor;
-    }
+    state_.below_setpoint.excess_pu *= sample.decay_factor;
+    state_.above_setpoint.excess_pu *= sample.decay_factor;
     if (excess_pu > 0) {
-      add_band_breach(cycle, row, sample, excess_pu, grid_pu, deviation_pct);
-    } else if (is_beyond_band && !is_failing(time_ns)) {
+      add_band_breach(cycle, sample, excess_pu, grid_pu, deviation_pct);
+    } else if (sample.voltage_error_pct > kMaxErrorPct && !is_failing(time_ns)) {
       add_excursion(cycle, *sample.voltage_error_pct, deviation_pct, grid_pu >= sample.width_pu);
     }
-    voltage_variance_.add_value(row.voltage_pu, sample.decay_factor);
-    twin_variance_.add_value(row.twin_voltage_pu, sample.decay_factor);
+    voltage_span_.add_value(row.voltage_pu, sample.decay_factor);
+    twin_span_.add_value(row.twin_voltage_pu, sample.decay_factor);
     check_damping(cycle, row, grid_pu + sample.width_pu + neighbours_pu, update_runback_pu(sample.decay_factor),
                   deviation_pct);
-    const bool is_twin_comparable = row.twin_stopped == 0 && !disturbances_.twin_diverged.contains(time_ns);
-    // A station does not know of the faults in the other stations of its cascade, which move its bus too.
-    const bool is_twin_judged = is_twin_comparable && (is_beyond_band || !is_in_cascade_);
-    const double unexcused_pct = std::max(deviation_pct - disturbances_.get_thermal_allowance_pct(time_ns), 0.0);
-    if (is_twin_comparable && !is_twin_judged)
-      max_unjudged_deviation_pct_ = std::max(max_unjudged_deviation_pct_, unexcused_pct);
-    if (is_twin_judged) log_.add_value("twin_deviation_pct", unexcused_pct, kMaxTwinDeviationPct);
-    if (is_twin_judged && unexcused_pct > kMaxTwinDeviationPct) {
-      // After a switching, the cycle in which the sensors first show it separates the plant from the twin too.
-      log_.add_breach({kTwinDeviation, kNoNode, cycle},
-                      "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%{}", row.voltage_pu,
-                      deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct,
-                      grid_pu < kMinCausePu ? describe_noise(time_ns) : "");
+    if (row.twin_stopped == 0 && !disturbances_.twin_diverged.contains(time_ns)) {
+      const double unexcused_pct = std::max(deviation_pct - disturbances_.get_thermal_allowance_pct(time_ns), 0.0);
+      log_.add_value("twin_deviation_pct", unexcused_pct, kMaxTwinDeviationPct);
+      if (unexcused_pct > kMaxTwinDeviationPct) add_twin_breach(cycle, row, grid_pu, deviation_pct);
     }
     if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample.quantity);
   }
@@ -210,10 +179,6 @@ class VoltageChecker {
     if (trace_.twin_stop_ns != kNever) {
       log_.add_open_question(fmt::format("{} by {:.0f} ms, and the distance from it is not judged after that",
                                          kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
-    } else if (max_unjudged_deviation_pct_ > kMaxTwinDeviationPct) {
-      log_.add_open_question(fmt::format(
-          "{} by {:.3f}%; the limit is {}%. Another station can be the cause, which plant.station_count = 1 rules out",
-          kCascadeDeviationText, max_unjudged_deviation_pct_, kMaxTwinDeviationPct));
     } else if (!unsettled_message_.empty()) {
       log_.add_open_question(unsettled_message_);
     }
@@ -226,16 +191,11 @@ class VoltageChecker {
                                [&](const Episode& failure) { return failure.interval.contains(time_ns); });
   }
 
-  [[nodiscard]] bool is_any_unit_displaced(TimeNs time_ns) const {
-    return std::ranges::any_of(disturbances_.traces,
-                               [&](const MachineTrace& trace) { return trace.displaced.contains(time_ns); });
-  }
-
   /// Returns the end of a message about a difference from the twin, which is empty unless only noise can explain it.
   [[nodiscard]] std::string describe_noise(TimeNs time_ns) const {
     const StationEvidence& station = evidence_.station;
     const double noise_pu = station.plant.sensor.noise_rms_pu;
-    if (noise_pu == 0 || is_in_cascade_ || station.run.get_info().runtime == "realtime" ||
+    if (noise_pu == 0 || station.run.get_info().runtime == "realtime" ||
         std::ranges::any_of(disturbances_.traces, &MachineTrace::has_missed_cycles) ||
         station.faults.get_equipment_faults().overlaps(
             {std::max(time_ns - kControlLossSettlingNs, in_service_ns_), time_ns + 1}))
@@ -246,25 +206,12 @@ class VoltageChecker {
   }
 
   /// Returns the index in kLimits of a limit that acts, and that can hold the unit on its side of the setpoint.
-  [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const MachineObservation& row,
-                                                      const EnvelopeSample& sample, double grid_pu,
+  [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const EnvelopeSample& sample, double grid_pu,
                                                       bool is_below) const {
     for (std::size_t index = 0; index < limits_.size(); ++index) {
       if ((is_below ? kLimits[index].holds_below : kLimits[index].holds_above) && limits_[index].contains(time_ns))
         return index;
     }
-    // The volts_per_hertz limiter overrides the two limiters that can hold a unit above its setpoint.
-    const auto& limiters = evidence_.station.plant.units[evidence_.unit].regulator.limiters;
-    const double min_reactive_pu =
-        row.voltage_pu * row.voltage_pu *
-        std::lerp(limiters.uel_q0_pu, limiters.uel_q1_pu, static_cast<double>(std::abs(row.active_power_pu)));
-    constexpr auto kVoltsPerHertzIndex = static_cast<std::size_t>(Limiter::kVoltsPerHertz);
-    const bool is_stator_overloaded =
-        row.reactive_power_pu < 0 &&
-        std::hypot(row.active_power_pu, row.reactive_power_pu) >= limiters.scl_limit_pu * row.voltage_pu;
-    if ((row.reactive_power_pu <= min_reactive_pu || is_stator_overloaded) &&
-        limits_[kVoltsPerHertzIndex].contains(time_ns))
-      return kVoltsPerHertzIndex;
     // A grid event moves the voltage from a reference at the bound as far as from any other reference.
     return sample.setpoint_bound_distance_pu < grid_pu ? std::optional(kSetpointRangeIndex) : std::nullopt;
   }
@@ -278,7 +225,7 @@ class VoltageChecker {
           return fmt::format("; {}, which was beyond its premise, moved the common bus", get_unit_name(unit));
       }
     }
-    return std::nullopt;
+    return trace_.remote_displacements.contains(time_ns) ? std::optional(kRemoteCauseText) : std::nullopt;
   }
 
   void add_voltage_limits(TimeNs time_ns, const MachineObservation& row, const EnvelopeSample& sample,
@@ -296,13 +243,13 @@ class VoltageChecker {
     }
   }
 
-  void add_band_breach(TimeInterval cycle, const MachineObservation& row, const EnvelopeSample& sample,
-                       double excess_pu, double grid_pu, double deviation_pct) {
+  void add_band_breach(TimeInterval cycle, const EnvelopeSample& sample, double excess_pu, double grid_pu,
+                       double deviation_pct) {
     const RegulatedQuantity& quantity = sample.quantity;
     const std::optional<std::string> fault_cause = find_fault_cause(cycle.start_ns, deviation_pct);
     const bool is_below = quantity.value_pu < quantity.setpoint_pu;
     VoltageState::LimitedExcess& limited = is_below ? state_.below_setpoint : state_.above_setpoint;
-    const std::optional<std::size_t> limit_index = find_limit(cycle.start_ns, row, sample, grid_pu, is_below);
+    const std::optional<std::size_t> limit_index = find_limit(cycle.start_ns, sample, grid_pu, is_below);
     if (!fault_cause && std::isfinite(excess_pu) && limit_index)
       limited = {std::max(limited.excess_pu, excess_pu), *limit_index};
     if (!fault_cause && excess_pu <= limited.excess_pu) {
@@ -319,6 +266,16 @@ class VoltageChecker {
                         ? fmt::format("; the voltage is {:.3f}% from the twin's", deviation_pct)
                         : "",
                     fault_cause.value_or(""));
+  }
+
+  void add_twin_breach(TimeInterval cycle, const MachineObservation& row, double grid_pu, double deviation_pct) {
+    // Before history format version 4, the twin's grid had the other stations' twins instead of their plants.
+    const bool is_remote = !evidence_.station.run.has_voltage_causes() && !trace_.remote_displacements.empty();
+    // After a switching, the cycle in which the sensors first show it separates the plant from the twin too.
+    const std::string noise = grid_pu < kMinCausePu ? describe_noise(cycle.start_ns) : "";
+    log_.add_breach({kTwinDeviation, kNoNode, cycle, is_remote},
+                    "voltage {:.4f} pu is {:.3f}% from the twin's {:.4f} pu; the limit is {}%{}", row.voltage_pu,
+                    deviation_pct, row.twin_voltage_pu, kMaxTwinDeviationPct, is_remote ? kRemoteCauseText : noise);
   }
 
   void add_excursion(TimeInterval cycle, double error_pct, double deviation_pct, bool is_grid_event) {
@@ -362,22 +319,19 @@ class VoltageChecker {
                         {is_continued ? last_swing_ns_ : cycle.start_ns, cycle.end_ns},
                         fault_cause.has_value()};
     last_swing_ns_ = cycle.start_ns;
-    const bool is_twin_steady = twin_variance_.variance < kSteadyTwinVarianceRatio * voltage_variance_.variance;
+    const bool is_twin_steady = twin_span_.get_span() < kSteadyTwinSpanRatio * voltage_span_.get_span();
     const std::string cause = fault_cause.value_or(is_twin_steady ? describe_noise(cycle.start_ns) : "");
     if (is_too_fast) {
-      log_.add_breach(breach,
-                      "undamped oscillation: the speed is {:.3f}% from the grid's; its causes explain {:.3f}%{}",
-                      100 * std::abs(slip_pu), 100 * max_speed_pu, cause);
-    } else if (field_swing_pu && !voltage_swing_pu && !speed_swing_pu) {
-      log_.add_breach(breach,
-                      "undamped oscillation: the field voltage swings by {:.2f} pu and has not decayed in {} periods{}",
-                      *field_swing_pu, OscillationDetector::kPeriodCount, cause);
-    } else {
-      log_.add_breach(breach, "undamped oscillation: the {} swings by {:.3f}% and has not decayed in {} periods{}",
-                      voltage_swing_pu ? "voltage" : "speed",
-                      100 * voltage_swing_pu.value_or(speed_swing_pu.value_or(0)), OscillationDetector::kPeriodCount,
-                      cause);
+      return log_.add_breach(breach,
+                             "undamped oscillation: the speed is {:.3f}% from the grid's; its causes explain {:.3f}%{}",
+                             100 * std::abs(slip_pu), 100 * max_speed_pu, cause);
     }
+    const std::string swing = voltage_swing_pu ? fmt::format("voltage swings by {:.3f}%", 100 * *voltage_swing_pu)
+                              : speed_swing_pu
+                                  ? fmt::format("speed swings by {:.3f}%", 100 * *speed_swing_pu)
+                                  : fmt::format("field voltage swings by {:.2f} pu", field_swing_pu.value_or(0));
+    log_.add_breach(breach, "undamped oscillation: the {} and has not decayed in {} periods{}", swing,
+                    OscillationDetector::kPeriodCount, cause);
   }
 
   /// Returns the last swing of an undamped series. A fluctuation of the grid excuses none that is twice as fast as its
@@ -433,9 +387,6 @@ class VoltageChecker {
   const MachineTrace& trace_;
   std::string unit_name_;
   TimeNs in_service_ns_;
-  bool is_in_cascade_;
-  /// Of the rows in which only another station's possible faults prevent a twin_deviation.
-  double max_unjudged_deviation_pct_ = 0;
   SetpointEnvelope envelope_;
   DisturbanceAllowance allowance_;
   /// get_state() fills in the members that envelope_ and allowance_ hold.
@@ -445,13 +396,12 @@ class VoltageChecker {
   OscillationDetector fast_field_oscillation_;
   TimeNs max_fast_swing_ns_ =
       std::min(OscillationDetector::kMaxSwingNs, from_ms(evidence_.station.plant.grid.fluctuation_period_ms / 4));
-  RecentVariance voltage_variance_;
-  RecentVariance twin_variance_;
+  RecentSpan voltage_span_;
+  RecentSpan twin_span_;
   double previous_allowance_pu_ = 0;
   /// Follows the sum of the limited excesses with the envelope's time constant.
   double lagged_limited_pu_ = 0;
   std::vector<IntervalSet> limits_;
-  IntervalSet restart_ramps_;
   /// nullptr once it has replaced state_.
   const VoltageState* earlier_state_;
   CheckMetrics& metrics_;

@@ -56,11 +56,14 @@ void Limiters::reset_state(const Measurement& measurement, State state) {
 ControlError Limiters::step(const Measurement& measurement, double error_pu, State state) const {
   ControlError error{error_pu};
   if (!config_.enabled) return error;
+  // A limiter that a later one overrides in the other direction stays in the mask: without it, the later one would
+  // not act.
+  std::uint8_t raising_mask = 0;
   const auto apply_minimum = [&](Limiter limiter, double bound_pu) {
-    if (error.value_pu < bound_pu) error = {bound_pu, get_mask(limiter)};
+    if (error.value_pu < bound_pu) error = {bound_pu, raising_mask = get_mask(limiter)};
   };
   const auto apply_maximum = [&](Limiter limiter, double bound_pu) {
-    if (error.value_pu > bound_pu) error = {bound_pu, get_mask(limiter)};
+    if (error.value_pu > bound_pu) error = {bound_pu, static_cast<std::uint8_t>(raising_mask | get_mask(limiter))};
   };
 
   // Where limits conflict, the one that is applied later wins.

@@ -26,6 +26,8 @@ constexpr std::size_t kLimitersIndex = 6;
 constexpr double kNormalRamp = 0;
 /// The value in any mode other than voltage control.
 constexpr double kTransferRamp = 1;
+/// The same in field-current mode, so that the next mode knows that the field reference has not been tracking.
+constexpr double kFieldTransferRamp = 1.25;
 constexpr double kSoftStartRamp = 2;
 /// The value during de-excitation and field flashing.
 constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
@@ -33,6 +35,12 @@ constexpr double kWholeSoftStartRamp = kSoftStartRamp + 10;
 /// The field-current reference tracks slowly, so that it still holds the operating point from before a failure of the
 /// voltage measurement.
 constexpr double kFieldTrackingTimeS = 1;
+/// In de-excitation and field flashing, this keeps the noise of one sample out of the next field-current ramp.
+constexpr double kSequenceTrackingTimeS = 0.005;
+/// The field-current loop follows its reference more closely than this, unless a limit holds the current.
+constexpr double kMaxFieldErrorPu = 0.02;
+/// A grid fault adds at most this many times the change of the voltage to that error.
+constexpr double kFieldErrorPerVoltage = 20;
 /// The field-current loop keeps its gain down to this supply. A lower limit would amplify the noise further.
 constexpr double kMinScheduledSupplyPu = 0.1;
 /// On the grid, the voltage reference tracks at most this fast, so that a transfer does not keep the voltage of a
@@ -247,8 +255,11 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
     measurement.voltage_pu += voltage_pu - unfiltered_pu;
     stabiliser_pu = run_stabiliser(measurement, state);
   }
+  select_ramp(measurement, setpoint, state);
   if (is_de_exciting(measurement, setpoint)) return run_sequence(measurement, Limiter::kDeExcitation, state);
-  if (has_voltage && has_ramp(state, kSoftStartRamp) && !measurement.is_breaker_closed()) {
+  // The field current tells a de-excited machine from one whose breaker has just opened in a short circuit.
+  if (has_voltage && !has_ramp(state, kNormalRamp) && !measurement.is_breaker_closed() &&
+      measurement.field_current_pu < 1) {
     const double ratio = config_.get_flashing_ratio(setpoint);
     // A sequence keeps the voltage reference at flashing_end_pu or above, and field-current control at the voltage.
     const bool was_in_sequence = state[kVoltageReferenceIndex] > config_.flashing_end_pu - kRoundingMarginPu;
@@ -256,7 +267,6 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
       return run_sequence(measurement, Limiter::kFieldFlashing, state);
   }
 
-  if (setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = std::max(state[kRampIndex], kTransferRamp);
   // The loops and limiters work with errors that are 0 in equilibrium, so only voltage control has a finite gain.
   const double offset_pu = get_steady_offset_pu(sample);
   voltage_pu += offset_pu;
@@ -276,6 +286,23 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
   return {run_pi_controller(error.value_pu + stabiliser_pu, state), error.limiter_mask};
 }
 
+void Regulator::select_ramp(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const {
+  double& ramp = state[kRampIndex];
+  if (!measurement.is_breaker_closed() && config_.get_flashing_ratio(setpoint) < 1) {
+    ramp = kWholeSoftStartRamp;
+  } else if (setpoint.mode == ControlMode::kFieldCurrent) {
+    ramp = kFieldTransferRamp;
+  } else if (ramp > kTransferRamp && has_ramp(state, kTransferRamp)) {
+    ramp = kTransferRamp;
+    const double disturbance_pu =
+        std::abs(state[kVoltageFilterIndex] + get_steady_offset_pu(measurement) - state[kVoltageReferenceIndex]);
+    state[kFieldReferenceIndex] = limit_rate(measurement.field_current_pu, state[kFieldReferenceIndex],
+                                             kMaxFieldErrorPu + kFieldErrorPerVoltage * disturbance_pu);
+  } else if (setpoint.mode != ControlMode::kVoltage) {
+    ramp = std::max(ramp, kTransferRamp);
+  }
+}
+
 RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter sequence, RegulatorState& state) const {
   limiters_.step(measurement, 0, get_limiter_state(state));
   state[kIntegratorIndex] = get_no_load_command();
@@ -284,8 +311,7 @@ RegulatorOutput Regulator::run_sequence(const Measurement& measurement, Limiter 
   command =
       sequence == Limiter::kDeExcitation ? compute_inverting_command(measurement, command) : get_no_load_command();
   state[kVoltageReferenceIndex] = std::max(state[kVoltageFilterIndex], config_.flashing_end_pu);
-  state[kFieldReferenceIndex] = measurement.field_current_pu;
-  state[kRampIndex] = kWholeSoftStartRamp;
+  track_field_current(measurement, kSequenceTrackingTimeS + cycle_s_, state);
   return {command, get_mask(sequence)};
 }
 
@@ -305,9 +331,7 @@ double Regulator::compute_inverting_command(const Measurement& measurement, doub
 
 ControlError Regulator::regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                          RegulatorState& state) const {
-  state[kFieldReferenceIndex] +=
-      (measurement.field_current_pu - state[kFieldReferenceIndex]) * cycle_s_ / kFieldTrackingTimeS;
-
+  track_field_current(measurement, kFieldTrackingTimeS, state);
   double& reference_pu = state[kVoltageReferenceIndex];
   const double reactive_change_pu =
       config_.reactive_power_gain_per_s * cycle_s_ * get_reactive_power_error_pu(measurement, setpoint);
@@ -327,8 +351,11 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
     if (is_soft_start && rate_pu_s > 0) rate_pu_s = std::max(rate_pu_s, config_.soft_start_ramp_pu_s);
     if (!is_soft_start && setpoint.mode != ControlMode::kVoltage) state[kRampIndex] = kTransferRamp;
   } else if (has_ramp(state, kTransferRamp)) {
-    ramped_target_pu = advance_transfer(setpoint, target_pu, state);
-    if (rate_pu_s > 0) rate_pu_s = std::max(rate_pu_s, config_.transfer_ramp_pu_s);
+    // The rate depends on the reference, and not on how the unloaded machine came to be below the setpoint range.
+    const bool is_low = !measurement.is_breaker_closed() && reference_pu < config_.setpoint_min_pu;
+    const double transfer_pu_s = std::max(config_.transfer_ramp_pu_s, is_low ? config_.soft_start_ramp_pu_s : 0);
+    ramped_target_pu = advance_transfer(setpoint, target_pu, transfer_pu_s * cycle_s_, state);
+    if (rate_pu_s > 0) rate_pu_s = std::max(rate_pu_s, transfer_pu_s);
   }
   reference_pu = rate_pu_s > 0 ? limit_rate(reference_pu, ramped_target_pu, rate_pu_s * cycle_s_) : ramped_target_pu;
 
@@ -339,6 +366,12 @@ ControlError Regulator::regulate_voltage(const Measurement& measurement, const S
   const double correction_pu = error.value_pu - voltage_error_pu;
   if (correction_pu * reactive_change_pu < 0 && correction_pu * (reference_pu - previous_reference_pu) < 0)
     reference_pu = previous_reference_pu;
+  // A transfer that leads away from a limiter continues from the voltage at which that holds the unit.
+  if (setpoint.mode == ControlMode::kVoltage && has_ramp(state, kTransferRamp) &&
+      correction_pu * (target_pu - reference_pu) > 0) {
+    const double held_pu = std::clamp(voltage_pu, std::min(reference_pu, target_pu), std::max(reference_pu, target_pu));
+    reference_pu = limit_rate(reference_pu, held_pu, std::abs(correction_pu));
+  }
   if (is_soft_start) {
     error.limiter_mask |= get_mask(Limiter::kSoftStart);
     // An integrator that supplied the ramp's forcing would overshoot at its end. A reset instead of the leak would
@@ -359,12 +392,16 @@ double Regulator::advance_soft_start(RegulatorState& state) const {
   return end_pu - shorten_ramp(kSoftStartRamp, change_pu, end_pu, state);
 }
 
-double Regulator::advance_transfer(const Setpoint& setpoint, double target_pu, RegulatorState& state) const {
-  const double change_pu = config_.transfer_ramp_pu_s * cycle_s_;
+double Regulator::advance_transfer(const Setpoint& setpoint, double target_pu, double change_pu,
+                                   RegulatorState& state) const {
   const double ramped_pu = limit_rate(state[kVoltageReferenceIndex], target_pu, change_pu);
   if (setpoint.mode != ControlMode::kVoltage) return ramped_pu;
   const double max_distance_pu = std::abs(target_pu - ramped_pu) + kRoundingMarginPu;
   return limit_rate(target_pu, ramped_pu, shorten_ramp(kNormalRamp, change_pu, max_distance_pu, state));
+}
+
+void Regulator::track_field_current(const Measurement& measurement, double lag_s, RegulatorState& state) const {
+  state[kFieldReferenceIndex] += (measurement.field_current_pu - state[kFieldReferenceIndex]) * cycle_s_ / lag_s;
 }
 
 void Regulator::track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const {
@@ -376,13 +413,8 @@ void Regulator::track_voltage(const Measurement& measurement, double voltage_pu,
 ControlError Regulator::regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
                                                RegulatorState& state) const {
   double& reference_pu = state[kFieldReferenceIndex];
-  if (setpoint.mode == ControlMode::kFieldCurrent) {
+  if (setpoint.mode == ControlMode::kFieldCurrent)
     reference_pu = limit_rate(reference_pu, setpoint.value_pu, config_.field_ramp_pu_s * cycle_s_);
-    // After a setpoint near or below the flashing level, the next one needs field flashing again.
-    const bool is_soft_start = (has_ramp(state, kSoftStartRamp) && reference_pu != setpoint.value_pu) ||
-                               (!measurement.is_breaker_closed() && config_.get_flashing_ratio(setpoint) < 1);
-    state[kRampIndex] = is_soft_start ? kWholeSoftStartRamp : kTransferRamp;
-  }
   double target_pu = reference_pu;
   if (setpoint.mode != ControlMode::kFieldCurrent && !measurement.is_breaker_closed()) {
     // The voltage measurement is lost, and the field current of a loaded machine would now cause an overvoltage.

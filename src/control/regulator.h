@@ -77,13 +77,16 @@ class Regulator {
   /// Returns whether the step limiter acts. The state's voltage reference is then the base from which it allows a step.
   [[nodiscard]] bool is_step_limited(const Measurement& measurement, const Setpoint& setpoint) const;
   [[nodiscard]] double get_no_load_command() const;
+  /// Sets the ramp with which voltage control will begin. It depends on the requests and the breaker, never on noise.
+  void select_ramp(const Measurement& measurement, const Setpoint& setpoint, RegulatorState& state) const;
   ControlError regulate_voltage(const Measurement& measurement, const Setpoint& setpoint, double voltage_pu,
                                 RegulatorState& state) const;
   /// Returns this cycle's upper limit of the voltage reference.
   double advance_soft_start(RegulatorState& state) const;
   /// Returns this cycle's voltage reference. It is at most the transfer's remaining distance from `target_pu`; a new
   /// setpoint can shorten that distance, but not lengthen it.
-  double advance_transfer(const Setpoint& setpoint, double target_pu, RegulatorState& state) const;
+  double advance_transfer(const Setpoint& setpoint, double target_pu, double change_pu, RegulatorState& state) const;
+  void track_field_current(const Measurement& measurement, double lag_s, RegulatorState& state) const;
   void track_voltage(const Measurement& measurement, double voltage_pu, RegulatorState& state) const;
   ControlError regulate_field_current(const Measurement& measurement, const Setpoint& setpoint,
                                       RegulatorState& state) const;

@@ -52,7 +52,10 @@ struct MachineObservation {
   /// RegulatorOutput::limiter_mask of the twin's regulator.
   std::uint8_t twin_limiter_mask = 0;
   /// One bit for each protection function that has tripped the machine.
-  std::uint8_t trip_mask = 0;
+  std::uint8_t trip_mask : 7 = 0;
+  /// This cycle's exchange showed that other stations of the cascade have left their twins, and so move this one's
+  /// grid. Always 0 before history format version 4.
+  std::uint8_t remote_displaced : 1 = 0;
   std::uint8_t breaker_closed : 1 = 0;
   /// The twin has tripped, or slipped a pole in this cycle. Always 0 before history format version 3.
   std::uint8_t twin_failed : 1 = 0;

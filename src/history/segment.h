@@ -98,8 +98,8 @@ struct RecoveredSegment {
 inline constexpr std::string_view kIndexLogExtension = ".index";
 
 /// Of the index logs and the buffer file, and of the stream ids and rows in both.
-inline constexpr std::uint32_t kRecoveryFormatVersion = 4;
-static_assert(kHistoryFormatVersion == 3, "kRecoveryFormatVersion must change too");
+inline constexpr std::uint32_t kRecoveryFormatVersion = 5;
+static_assert(kHistoryFormatVersion == 4, "kRecoveryFormatVersion must change too");
 
 /// An index log holds one for each block, in the order of the blocks. Stored as bytes.
 struct IndexRecord {

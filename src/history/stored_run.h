@@ -76,6 +76,8 @@ class StoredRun {
   [[nodiscard]] bool has_twin_failures() const { return history_->get_format_version() > 2; }
   /// Returns whether a breaker opening or a trip triggers a record, which it does from history format version 3 on.
   [[nodiscard]] bool has_switching_triggers() const { return history_->get_format_version() > 2; }
+  /// Returns whether the rows name overridden limiters and other stations' displacements, from format version 4 on.
+  [[nodiscard]] bool has_voltage_causes() const { return history_->get_format_version() > 3; }
   /// See HistoryManifest.
   [[nodiscard]] bool has_scaled_field_voltage() const;
 

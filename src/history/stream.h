@@ -8,7 +8,7 @@
 
 namespace peerex {
 
-inline constexpr int kHistoryFormatVersion = 3;
+inline constexpr int kHistoryFormatVersion = 4;
 
 /// A row's index in this list, and the list's size, are part of the stored format. Version 1 ends with EventRow.
 using RowTypes = boost::mp11::mp_list<Firing, ControllerObservation, AlarmChange, RecordObservation,

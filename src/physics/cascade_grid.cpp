@@ -16,18 +16,12 @@ CascadeGrid::CascadeGrid(const Scenario& scenario, std::span<const std::vector<G
       shared_line_(scenario) {
   for (std::size_t station = 0; station < generators.size(); ++station) {
     const MachineEquivalent machines = combine_machines(generators[station]);
-    injections_.push_back({{machines, machines}});
+    injections_.push_back({machines, machines});
     GridSchedule& schedule = schedules_.emplace_back(scenario);
     for (const Event& event : scenario.station->remote_events) {
       if (event.stations[station]) schedule.add_event(event);
     }
   }
-}
-
-void CascadeGrid::begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin,
-                              std::int64_t failure_count) {
-  if (time_ns % interval_ns_ != 0 || time_ns >= end_ns_) return;
-  exchange_({{combine_machines(plant), combine_machines(twin)}, time_ns, failure_count}, injections_);
 }
 
 std::int64_t CascadeGrid::count_remote_failures() const {
@@ -45,14 +39,20 @@ TimeNs CascadeGrid::apply_changes(TimeNs time_ns) {
   return next_change_ns;
 }
 
-GridEquivalent CascadeGrid::get_equivalent(const GridEquivalent& isolated, MachineSet set) const {
+double CascadeGrid::compute_remote_displacement_pu(const GridEquivalent& isolated) const {
+  return get_magnitude(get_equivalent(isolated).source_voltage_pu -
+                       compute_equivalent(isolated, &StationInjection::undisplaced_machines).source_voltage_pu);
+}
+
+GridEquivalent CascadeGrid::compute_equivalent(const GridEquivalent& isolated,
+                                               MachineEquivalent StationInjection::*member) const {
   // The Norton equivalent of the other stations at the common bus.
   Phasor current_pu;
   Phasor admittance_pu;
   for (int station = 0; station < std::ssize(injections_); ++station) {
     const GridEquivalent circuit = shared_line_.get_feeder(schedules_[station].get_circuit());
     if (station == station_ || circuit.line_admittance_pu == 0.0) continue;
-    const MachineEquivalent& machines = injections_[station].machines[static_cast<std::size_t>(set)];
+    const MachineEquivalent& machines = injections_[station].*member;
     const Phasor bus_admittance_pu = circuit.shunt_admittance_pu + Phasor(0, -machines.susceptance_pu);
     const Phasor share = divide_phasors(circuit.line_admittance_pu, circuit.line_admittance_pu + bus_admittance_pu);
     current_pu += multiply_phasors(share, multiply_phasors(machines.weighted_source_pu, {0, -1}));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "config/scenario.h"
@@ -8,13 +7,11 @@
 
 namespace peerex {
 
-/// The plant's machines and the twin's are on separate grids.
-enum class MachineSet : std::uint8_t { kPlant, kTwin };
-
 /// What a station tells the others about its machines at one exchange instant. Trivially copyable.
 struct StationInjection {
-  /// Indexed by MachineSet.
-  std::array<MachineEquivalent, 2> machines;
+  MachineEquivalent machines;
+  /// The twin's machines while a unit has left its twin, and otherwise equal to `machines`.
+  MachineEquivalent undisplaced_machines;
   TimeNs time_ns = 0;
   /// The trips and pole slips of the plant's machines so far.
   std::int64_t failure_count = 0;
@@ -28,23 +25,28 @@ using InjectionExchange = std::function<void(const StationInjection& own, std::s
 [[nodiscard]] TimeNs get_exchange_interval_ns(const PlantConfig& plant);
 
 /// The rest of a cascade as one station sees it; see docs/cascade.md. The other stations' faults and line trips act at
-/// their exact times. Their machines are as they were at the exchange before the last.
+/// their exact times. Their machines are as they were at the exchange before the last. The station's twin has the same
+/// grid as its plant, so the distance between them has its causes in the station.
 class CascadeGrid {
  public:
   /// Requires scenario.station. `generators` holds each station's machines in their initial state.
   CascadeGrid(const Scenario& scenario, std::span<const std::vector<Generator>> generators);
 
   void set_exchange(InjectionExchange exchange) { exchange_ = std::move(exchange); }
-  /// Must be called at the start of each cycle from time 0. Blocks if an exchange is due.
-  void begin_cycle(TimeNs time_ns, std::span<const Generator> plant, std::span<const Generator> twin,
-                   std::int64_t failure_count);
+  [[nodiscard]] bool is_exchange_due(TimeNs time_ns) const { return time_ns % interval_ns_ == 0 && time_ns < end_ns_; }
+  /// Must be called at the start of each cycle from time 0 in which an exchange is due. Blocks.
+  void exchange_injections(const StationInjection& own) { exchange_(own, injections_); }
   /// Returns the sum of StationInjection::failure_count over the other stations.
   [[nodiscard]] std::int64_t count_remote_failures() const;
 
   /// Applies the other stations' changes up to `time_ns`, and returns the time of the next one, or kNever.
   TimeNs apply_changes(TimeNs time_ns);
   /// Returns the grid at the station's bus. `isolated` is what the station's own GridSchedule gives.
-  [[nodiscard]] GridEquivalent get_equivalent(const GridEquivalent& isolated, MachineSet set) const;
+  [[nodiscard]] GridEquivalent get_equivalent(const GridEquivalent& isolated) const {
+    return compute_equivalent(isolated, &StationInjection::machines);
+  }
+  /// Returns how far the other stations' distances from their twins move the source voltage of get_equivalent().
+  [[nodiscard]] double compute_remote_displacement_pu(const GridEquivalent& isolated) const;
 
   template <typename Archive>
   void serialize(Archive& archive) {
@@ -52,6 +54,9 @@ class CascadeGrid {
   }
 
  private:
+  [[nodiscard]] GridEquivalent compute_equivalent(const GridEquivalent& isolated,
+                                                  MachineEquivalent StationInjection::*member) const;
+
   int station_;
   TimeNs interval_ns_;
   TimeNs end_ns_;

@@ -18,6 +18,9 @@
 namespace peerex {
 namespace {
 
+/// A smaller distance from the twin, or effect of that on another station's grid, is within the promise.
+constexpr double kMinDisplacementPu = 0.002;
+
 /// What is attached to each machine of the plant and of the twin.
 struct Instruments {
   Protection protection;
@@ -73,6 +76,11 @@ struct Unit {
     return twin_regulator.get_target_voltage_pu(measurement, setpoint, twin_state);
   }
 
+  [[nodiscard]] bool is_displaced() const {
+    return !plant.is_tripped() &&
+           std::abs(plant.measurement.voltage_pu - twin.measurement.voltage_pu) > kMinDisplacementPu;
+  }
+
   /// Unlike the twin's reference, this has no ramp in voltage mode.
   [[nodiscard]] double get_requested_voltage_pu() const {
     return setpoint.mode == ControlMode::kVoltage
@@ -85,11 +93,6 @@ struct Unit {
     archive(has_fired, has_twin_started, plant, rectifier, bus_voltage_pu, grid_phase_turns, envelope, pending_steps);
     archive(twin, delayed_twin_measurement, setpoint, twin_limiter_mask, twin_state);
   }
-};
-
-struct Grids {
-  GridEquivalent plant;
-  GridEquivalent twin;
 };
 
 /// The envelope is relative to the rated frequency, against which the grid's source has advanced by `grid_phase_turns`.
@@ -153,7 +156,7 @@ class StationPhysics::Implementation {
     }
     create_generators(scenario, setpoints);
     twin_generators_ = generators_;
-    last_grid_ = get_grids(std::max<TimeNs>(time_ns_, 0)).plant;
+    last_grid_ = get_grid(std::max<TimeNs>(time_ns_, 0));
     for (const Setpoint& setpoint : setpoints) add_unit(scenario, setpoint);
   }
 
@@ -169,11 +172,17 @@ class StationPhysics::Implementation {
     }
     if (plugin_twins_) finish_plugin_twins();
     const std::int64_t remote_failure_count = cascade_ ? cascade_->count_remote_failures() : 0;
+    const bool is_exchange_due = time_ns_ >= 0 && cascade_ && cascade_->is_exchange_due(time_ns_);
+    if (is_exchange_due) exchange_injections();
+    const bool has_remote_displacement =
+        is_exchange_due &&
+        cascade_->compute_remote_displacement_pu(schedule_.get_equivalent(time_ns_)) > kMinDisplacementPu;
     if (time_ns_ >= 0) integrate_cycle();
     const bool has_remote_failure = cascade_ && cascade_->count_remote_failures() > remote_failure_count;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       write_snapshot(units_[index], time_ns_ + units_[index].phase_ns, snapshots[index]);
       snapshots[index].machine.remote_failed = has_remote_failure;
+      snapshots[index].machine.remote_displaced = has_remote_displacement;
       if (!plugin_twins_) continue;
       snapshots[index].machine.twin_stopped = plugin_twins_->is_stopped();
       snapshots[index].machine.twin_plugin_failure = static_cast<std::uint8_t>(plugin_twins_->get_failure(index));
@@ -289,7 +298,7 @@ class StationPhysics::Implementation {
   void finish_plugin_twins() {
     plugin_twins_->run_jobs();
     if (plugin_twins_->is_stopped()) {
-      // The breakers and the other stations' twins depend on the twin, so it must not drift without its regulators.
+      // The breakers depend on the twin, so it must not drift without its regulators.
       twin_generators_ = generators_;
       return;
     }
@@ -311,13 +320,19 @@ class StationPhysics::Implementation {
     generator.set_supply(supply, time_ns_ > 0 ? static_cast<double>(cycle_ns_ - unit.phase_ns) * 1e-9 : 0);
   }
 
-  [[nodiscard]] Grids get_grids(TimeNs time_ns) const {
-    const GridEquivalent grid = schedule_.get_equivalent(time_ns);
-    if (!cascade_) return {grid, grid};
-    return {cascade_->get_equivalent(grid, MachineSet::kPlant), cascade_->get_equivalent(grid, MachineSet::kTwin)};
+  void exchange_injections() {
+    const bool is_displaced = std::ranges::any_of(units_, &Unit::is_displaced);
+    cascade_->exchange_injections({combine_machines(generators_),
+                                   combine_machines(is_displaced ? twin_generators_ : generators_), time_ns_,
+                                   failure_count_});
   }
 
-  void update_breakers(const Grids& grids) {
+  [[nodiscard]] GridEquivalent get_grid(TimeNs time_ns) const {
+    const GridEquivalent grid = schedule_.get_equivalent(time_ns);
+    return cascade_ ? cascade_->get_equivalent(grid) : grid;
+  }
+
+  void update_breakers(const GridEquivalent& grid) {
     awaits_synchronisation_ = false;
     for (std::size_t index = 0; index < units_.size(); ++index) {
       Unit& unit = units_[index];
@@ -325,8 +340,7 @@ class StationPhysics::Implementation {
           unit.is_normally_closed && !schedule_.is_load_rejected(static_cast<UnitId>(index));
       // The twin's voltage decides for both breakers, so that noise cannot make them close in different cycles.
       const bool is_excited = unit.twin.measurement.voltage_pu >= unit.min_synchronising_voltage_pu;
-      const auto update_breaker = [&](std::span<Generator> generators, Instruments& instruments,
-                                      const GridEquivalent& grid) {
+      const auto update_breaker = [&](std::span<Generator> generators, Instruments& instruments) {
         if (!is_closing_requested || instruments.is_tripped()) {
           instruments.has_breaker_opened |= generators[index].is_breaker_closed();
           return generators[index].open_breaker();
@@ -335,34 +349,32 @@ class StationPhysics::Implementation {
         if (is_excited) return generators[index].close_breaker(solve_bus(grid, generators));
         awaits_synchronisation_ = true;
       };
-      update_breaker(generators_, unit.plant, grids.plant);
-      update_breaker(twin_generators_, unit.twin, grids.twin);
+      update_breaker(generators_, unit.plant);
+      update_breaker(twin_generators_, unit.twin);
     }
   }
 
   /// Splits the cycle at every event, so that no integration step spans a discontinuity.
   void integrate_cycle() {
     const TimeNs cycle_end_ns = time_ns_ + cycle_ns_;
-    if (cascade_) cascade_->begin_cycle(time_ns_, generators_, twin_generators_, failure_count_);
     for (TimeNs start_ns = time_ns_; start_ns < cycle_end_ns;) {
       const bool has_change = schedule_.get_next_change_ns() <= start_ns;
       while (schedule_.get_next_change_ns() <= start_ns) schedule_.apply_next_change();
       const TimeNs end_ns = std::min({cycle_end_ns, start_ns + max_step_ns_, schedule_.get_next_change_ns(),
                                       cascade_ ? cascade_->apply_changes(start_ns) : kNever});
-      const Grids start_grids = get_grids(start_ns);
-      const Grids end_grids = get_grids(end_ns);
+      const GridEquivalent start_grid = get_grid(start_ns);
+      const GridEquivalent end_grid = get_grid(end_ns);
       const bool may_breaker_operate = has_change || awaits_synchronisation_;
-      if (may_breaker_operate) update_breakers(start_grids);
+      if (may_breaker_operate) update_breakers(start_grid);
       // The grid also steps when another station of the cascade switches or sends its injection.
-      const bool has_grid_step = std::exchange(last_grid_, end_grids.plant) != start_grids.plant;
+      const bool has_grid_step = std::exchange(last_grid_, end_grid) != start_grid;
       const bool is_switching = std::exchange(has_breaker_tripped_, false) || may_breaker_operate || has_grid_step;
       if (is_switching) begin_envelope_steps(start_ns);
-      const auto bus_voltages_pu =
-          advance_generators(generators_, start_grids.plant, end_grids.plant, to_seconds(end_ns - start_ns));
-      advance_generators(twin_generators_, start_grids.twin, end_grids.twin, to_seconds(end_ns - start_ns));
+      const auto bus_voltages_pu = advance_generators(generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
+      advance_generators(twin_generators_, start_grid, end_grid, to_seconds(end_ns - start_ns));
       if (is_switching) end_envelope_steps();
       const double phase_change_turns = frequency_hz_ * to_seconds(end_ns - start_ns) *
-                                        (start_grids.plant.speed_deviation_pu + end_grids.plant.speed_deviation_pu) / 2;
+                                        (start_grid.speed_deviation_pu + end_grid.speed_deviation_pu) / 2;
       sample_units(start_ns, end_ns, bus_voltages_pu, phase_change_turns);
       grid_phase_turns_ = wrap_turns(grid_phase_turns_ + phase_change_turns);
       start_ns = end_ns;

@@ -12,7 +12,6 @@
 #include "report/formats.h"
 #include "report/html_sections.h"
 #include "report/page_context.h"
-#include "report/remote_faults.h"
 #include "report/report.h"
 #include "report/wording.h"
 
@@ -160,7 +159,6 @@ CascadeReport::CascadeReport(std::filesystem::path run_directory, std::vector<St
               {"digest", nullptr},
               {"wall_s", wall_s},
               {"maxima", Json::object()}} {
-  attribute_remote_faults(summaries);
   Json judged = report_;
   std::string digests;
   std::vector<std::string> errors;

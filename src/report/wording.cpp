@@ -86,9 +86,9 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
-constexpr auto kPermanentCauses = std::to_array<std::string_view>(
-    {kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
-     kEventNotStartedText, kCascadeDeviationText, kOpenLoopText});
+constexpr auto kPermanentCauses =
+    std::to_array<std::string_view>({kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText,
+                                     kProbePluginFailedText, kEventNotStartedText, kOpenLoopText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 

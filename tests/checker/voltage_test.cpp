@@ -270,6 +270,22 @@ TEST(Voltage, ExtendsTheSetpointBoundOnlyByTheGridAllowance) {
   }
 }
 
+TEST(Voltage, MayOvershootTheSetpointBoundByATenthOfItsMoveIntoTheRange) {
+  for (const auto& [voltage_pu, expected] : {std::pair(0.9175, Verdict::kOutside), {0.9185, Verdict::kFail}}) {
+    const auto run = make_synchronised_run("regulator.transfer_ramp_pu_s = 10", 1200);
+    set_voltage(*run, 0, kEndMs, 0.82);
+    for (const char* bridge : {"u01.b1", "u01.b2"}) {
+      run->edit_rows<Firing>(bridge, 0, kEndMs, [](Firing& row) { row.setpoint = {1, 0, ControlMode::kFieldCurrent}; });
+    }
+    run->edit_rows<MachineObservation>("u01", 0, kEndMs, [](MachineObservation& row) { row.field_current_pu = 0; });
+    apply_setpoint(*run, 1190, {2, 0, ControlMode::kReactivePower});
+    set_voltage(*run, 1195, kEndMs, voltage_pu);
+    run->edit_rows<MachineObservation>("u01", 1195, kEndMs,
+                                       [](MachineObservation& row) { row.reactive_power_pu = 0.6F; });
+    EXPECT_EQ(check_voltage_verdict(*run), expected) << voltage_pu;
+  }
+}
+
 TEST(Voltage, DecaysAfterDeExcitation) {
   SyntheticRun run("generator.tdo_p = 1", {"duration_ms=1700"});
   apply_setpoint(run, 100, {1, 0, ControlMode::kOff});
@@ -318,6 +334,17 @@ TEST(Voltage, IsOutsideForANeighbourOnlyIfAnUncontrolledUnitMovedTheBus) {
   EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside");
   set_voltage(*run, 300, 310, 0.94, 1);
   EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail");
+}
+
+TEST(Voltage, IsOutsideForFiveSecondsAfterAnotherStationMovedTheGridButIsStillJudgedAgainstTheTwin) {
+  const auto run = make_synchronised_run("", 5200);
+  run->edit_rows<MachineObservation>("u01", 100, 101, [](MachineObservation& row) { row.remote_displaced = 1; });
+  set_voltage(*run, 5099, 5100, 0.95);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside");
+  set_voltage(*run, 5099, 5100, 0.95, 0.96);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band outside, twin_deviation fail");
+  set_voltage(*run, 5099, 5101, 0.95);
+  EXPECT_EQ(list_voltage_violations(*run), "out_of_band fail, out_of_band outside");
 }
 
 TEST(Voltage, MustRecoverWithin15SecondsOr60OnARamp) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "control/regulator.h"
 #include "physics/station.h"
 
 namespace peerex {
@@ -11,16 +12,43 @@ const std::string kPlant = "duration_ms = 3000\nplant.unit_count = 2\ngrid.fluct
 const std::string kCascade = kPlant + "plant.station_count = 3\n";
 const std::string kFault = "[[event]]\nat_ms = 105.5\ntype = 'grid_fault'\nduration_ms = 100\nreactance_pu = 0.1\n";
 
-/// Returns the twin's voltage at the first unit of the first station, for each millisecond.
-std::vector<double> run_stations(const std::string& text) {
+/// A station whose bridges fire the commands of one ideal regulator for each unit, with the plant's delay.
+struct RegulatedStation {
+  explicit RegulatedStation(const Scenario& scenario) : physics(scenario, 0), regulator(scenario.plant, 0) {
+    for (const Event& event : scenario.events) physics.schedule_event(event);
+  }
+
+  /// `forced_command` replaces the regulators' commands.
+  void step(std::optional<double> forced_command) {
+    physics.step(firings, snapshots);
+    firings = next_firings;
+    const Setpoint setpoint{.value_pu = 1};
+    for (std::size_t unit = 0; unit < snapshots.size(); ++unit) {
+      const Measurement& measurement = snapshots[unit].measurement;
+      if (states.size() == unit) states.push_back(regulator.make_initial_state(measurement, setpoint));
+      next_firings[unit].fired_mask = 0xFF;
+      next_firings[unit].commands.fill(
+          forced_command.value_or(regulator.step(measurement, setpoint, states[unit]).command));
+    }
+  }
+
+  StationPhysics physics;
+  Regulator regulator;
+  std::vector<RegulatorState> states;
+  std::array<UnitFiring, 2> firings;
+  std::array<UnitFiring, 2> next_firings;
+  std::array<UnitSnapshot, 2> snapshots;
+};
+
+/// Returns the first unit of the first station, for each millisecond. `remote_command` is forced in the others.
+std::vector<MachineObservation> observe_stations(const std::string& text, std::optional<double> remote_command = {}) {
   const Scenario cascade = parse_scenario(text);
   const int station_count = cascade.plant.station_count;
   std::vector<std::vector<StationInjection>> logs(station_count);
-  std::deque<StationPhysics> stations;
+  std::deque<RegulatedStation> stations;
   for (int station = 0; station < station_count; ++station) {
     const Scenario scenario = station_count > 1 ? select_station(cascade, station) : cascade;
-    StationPhysics& physics = stations.emplace_back(scenario, 0);
-    for (const Event& event : scenario.events) physics.schedule_event(event);
+    StationPhysics& physics = stations.emplace_back(scenario).physics;
     if (station_count == 1) break;
     physics.set_exchange([&logs, station](const StationInjection& own, std::span<StationInjection> injections) {
       const std::size_t round = logs[station].size();
@@ -28,14 +56,23 @@ std::vector<double> run_stations(const std::string& text) {
       for (std::size_t other = 0; round > 0 && other < logs.size(); ++other) injections[other] = logs[other][round - 1];
     });
   }
-  std::vector<double> voltages_pu;
-  const std::vector<UnitFiring> firings(2);
-  std::vector<UnitSnapshot> snapshots(2);
+  std::vector<MachineObservation> rows;
   for (TimeNs time_ns = 0; time_ns < cascade.duration_ns; time_ns += kMillisecond) {
-    for (int station = station_count - 1; station >= 0; --station) stations[station].step(firings, snapshots);
-    voltages_pu.push_back(snapshots.front().machine.twin_voltage_pu);
+    for (int station = station_count - 1; station >= 0; --station)
+      stations[station].step(station > 0 ? remote_command : std::nullopt);
+    rows.push_back(stations.front().snapshots.front().machine);
   }
+  return rows;
+}
+
+std::vector<double> run_stations(const std::string& text) {
+  std::vector<double> voltages_pu;
+  for (const MachineObservation& row : observe_stations(text)) voltages_pu.push_back(row.twin_voltage_pu);
   return voltages_pu;
+}
+
+bool has_remote_displacement(const std::vector<MachineObservation>& rows) {
+  return std::ranges::any_of(rows, [](const MachineObservation& row) { return row.remote_displaced != 0; });
 }
 
 auto is_near(const std::vector<double>& expected_pu, double tolerance_pu) {
@@ -66,6 +103,18 @@ TEST(CascadeGrid, LoadRejectionInAnotherStationActsOneIntervalAfterTheNextExchan
       run_stations(kCascade + "event = [{at_ms = 105, type = 'load_rejection', target = 's3.u*'}]");
   EXPECT_NEAR(voltages_pu[139], 1, 1e-9);
   EXPECT_GT(std::abs(voltages_pu[140] - 1), 1e-5);
+}
+
+TEST(CascadeGrid, WrongCommandsInOtherStationsMoveTheTwinAsFarAsThePlant) {
+  const std::vector<MachineObservation> rows = observe_stations(kCascade + "grid.shared_ratio = 0.5", 0.6);
+  EXPECT_GT(std::ranges::max(rows, {}, &MachineObservation::voltage_pu).voltage_pu, 1.004);
+  for (const MachineObservation& row : rows) ASSERT_NEAR(row.voltage_pu, row.twin_voltage_pu, 1e-4);
+}
+
+TEST(CascadeGrid, RecordsOnlyARemoteDisplacementThatReachesTheStation) {
+  EXPECT_TRUE(has_remote_displacement(observe_stations(kCascade, 0.6)));
+  EXPECT_FALSE(has_remote_displacement(observe_stations(kCascade + "grid.shared_ratio = 0", 0.6)));
+  EXPECT_FALSE(has_remote_displacement(observe_stations(kCascade + kFault)));
 }
 
 }  // namespace

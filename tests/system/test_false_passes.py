@@ -225,10 +225,12 @@ def test_stability_test_of_an_island_includes_a_lasting_grid_fault(vamax, expect
     assert ("the voltage drifts" in run_unit(4400, settings, events, expected_status)) == bool(expected_status)
 
 
-@pytest.mark.parametrize("noise_pu, expected_status", [(0.002, 0), (0.02, 3)])
+@pytest.mark.parametrize("noise_pu, expected_status", [(0.002, 0), (0.02, 1)])
 def test_cascade_does_not_pass_a_deviation_from_the_twin(noise_pu, expected_status):
     summary = run_unit(3000, f"plant.station_count = 2\nsensor.noise_rms_pu = {noise_pu}", [], expected_status)
-    assert ("has left the twin's" in summary) == bool(expected_status) and "run longer" not in summary
+    assert ("Verdict: fail" in summary) == bool(expected_status)
+    violations = read_report("run")["promises"]["voltage"]["violations"]
+    assert any(violation["clause"] == "twin_deviation" for violation in violations) == bool(expected_status)
 
 
 @pytest.mark.parametrize("target, offset_us", [("u01.*", 900), ("u01.*", -500), ("u01.b*", 400)])

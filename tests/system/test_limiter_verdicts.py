@@ -8,8 +8,7 @@ from program import run_peerex, write_scenario
 
 @pytest.mark.parametrize("voltage_pu, limits", [
     (1.3, ""), (1.4, "uel_q0_pu = -1, uel_q1_pu = -1, scl_time_s = 3"),
-    pytest.param(1.4, "uel_q0_pu = -1, uel_q1_pu = -1, scl_time_s = 1", marks=pytest.mark.xfail(
-        strict=True, reason="journal/handover-to-volts-per-hertz-gives-false-fail.md"))])
+    (1.4, "uel_q0_pu = -1, uel_q1_pu = -1, scl_time_s = 1")])
 def test_grid_overvoltage_beyond_the_under_excitation_limit_is_outside(voltage_pu, limits):
     scenario = write_scenario(f"""duration_ms = 20000
         plant.unit_count = 1

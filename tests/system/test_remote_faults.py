@@ -1,5 +1,8 @@
 """A cascade attributes a station's breach to other stations only if their faults explain it."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from program import run_peerex
 from test_voltage_verdicts import run_unit
@@ -22,10 +25,24 @@ def test_breach_before_the_remote_faults_still_fails():
     assert "s1   fail" in run_unit(5000, settings, [make_remote_fault(3000)], 1)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/cascade-blames-station-for-remote-faults.md")
 def test_report_of_one_station_does_not_blame_it_for_wrong_outputs_in_others():
     run_unit(4000, CASCADE, [make_remote_fault(500)], 1)
     assert "Verdict: outside" in run_peerex("check", "run/stations/s1", expected_status=1).stdout
+
+
+def test_separate_episodes_of_remote_faults_blame_no_station():
+    events = [make_remote_fault(at_ms) for at_ms in range(500, 60000, 20000)]
+    assert "Verdict: outside" in run_unit(45000, CASCADE, events, 1)
+
+
+def test_weak_regulator_fails_once_the_remote_faults_have_ended():
+    events = [make_remote_fault(500), '{at_ms = 25000, type = "grid_voltage", value_pu = 1.1}']
+    assert "s1   fail" in run_unit(32000, CASCADE + 'regulator = {model = "SEXS", k = 10}', events, 1)
+
+
+def test_healthy_station_with_history_format_version_3_is_not_blamed():
+    shutil.unpack_archive(Path(__file__).parent / "station_version_3.tar.xz")
+    assert "Verdict: outside" in run_peerex("check", "station_version_3", expected_status=1).stdout
 
 
 def test_remote_fault_that_moves_nothing_does_not_extend_a_later_one():

@@ -390,7 +390,6 @@ def test_setpoint_range_limits_the_power_factor_during_a_rotor_swing():
     assert "Verdict: outside" in summary
 
 
-@pytest.mark.xfail(strict=True, reason="journal/field-current-request-in-de-excitation-fails-twin.md")
 def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample():
     events = ['{at_ms = 17674, type = "grid_voltage", value_pu = 0.85, ramp_ms = 3000}',
               '{at_ms = 4647, type = "load_rejection", target = "u01"}',
@@ -398,18 +397,40 @@ def test_field_current_ramp_after_flashing_does_not_start_from_one_noisy_sample(
     run_unit(40000, "seed = 600169", events)
 
 
-@pytest.mark.parametrize("request_ms", [1080, 1125, pytest.param(1141, marks=pytest.mark.xfail(
-    strict=True, reason="journal/voltage-request-at-end-of-field-ramp-gives-false-fail.md"))])
+@pytest.mark.parametrize("request_ms", [1080, 1125, 1141])
 def test_voltage_request_at_the_end_of_a_field_current_ramp_passes(request_ms):
     run_unit(45000, UNLOADED, [make_setpoint(100, 0, "off"), make_setpoint(600, 0.7, "field_current"),
                                make_setpoint(request_ms, 1.0, "voltage")])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/limited-field-reference-survives-mode-change.md")
 def test_limited_field_reference_does_not_survive_a_mode_change():
     events = [make_setpoint(100, 2.6, "field_current"), make_setpoint(13000, 1.0, "voltage"),
               make_setpoint(14000, 1.8, "field_current")]
     assert "Verdict: outside" in run_unit(21000, "", events, 1)
+    rows = csv.DictReader(run_peerex("export", "run", "machines", "--from-ms", 14000).stdout.splitlines())
+    currents_pu = [float(row["field_current_pu"]) for row in rows]
+    assert max(currents_pu) < currents_pu[0] + 0.02
+
+
+@pytest.mark.parametrize("value_pu, mode", [(1.4, "field_current"), (0, "reactive_power"), (0, "off")])
+def test_limited_voltage_reference_does_not_survive_a_mode_change(value_pu, mode):
+    events = [make_setpoint(100, 1.1, "voltage"), make_setpoint(6000, value_pu, mode),
+              make_setpoint(6100, 1.0, "voltage")]
+    assert "Verdict: outside" in run_unit(12000, "regulator.vhz_limit_pu = 1.04", events, 1)
+
+
+def test_field_reference_does_not_keep_the_current_of_a_short_circuit():
+    events = [make_setpoint(100, 1.45, "field_current"), make_setpoint(2030, 1.0, "voltage"),
+              make_setpoint(2100, 1.45, "field_current"),
+              '{at_ms = 2000, type = "grid_fault", reactance_pu = 0.001, duration_ms = 100}']
+    run_unit(17000, "", events)
+
+
+@pytest.mark.parametrize("request_ms", [700, 3000])
+def test_transfer_from_a_low_voltage_has_the_rate_of_a_soft_start_up_to_the_setpoint_range(request_ms):
+    events = [make_setpoint(100, 0, "off"), make_setpoint(600, 0.6, "field_current"),
+              make_setpoint(request_ms, 0.95, "voltage")]
+    run_unit(13000, UNLOADED, events)
 
 
 def test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes():
@@ -418,7 +439,6 @@ def test_slow_soft_start_at_the_end_of_a_field_current_ramp_passes():
               make_setpoint(1070, 1.0, "voltage")])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/fast-transfer-into-setpoint-range-gives-false-fail.md")
 def test_fast_transfer_into_the_setpoint_range_is_outside():
     events = [make_setpoint(100, 0.6, "field_current"), make_setpoint(5595, -0.4, "reactive_power")]
     assert "Verdict: outside" in run_unit(10000, "regulator.transfer_ramp_pu_s = 0.2", events, 1)
