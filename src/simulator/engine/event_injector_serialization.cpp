@@ -48,7 +48,7 @@ void EventInjector::resume_events(const std::vector<bool>& is_event_postponed) {
   const std::vector<Event>& listed_events = plant_.scenario.events;
   std::erase_if(process_faults_, [&](const auto& entry) { return entry.second.event_index < listed_events.size(); });
   std::erase_if(observed_pauses_, [&](std::uint32_t event_index) { return event_index < listed_events.size(); });
-  for (NodeId id = 0; id < plant_.nodes.size(); ++id) {
+  for (int id = 0; id < std::ssize(plant_.nodes); ++id) {
     const NodeCondition& condition = plant_.nodes[id].condition;
     if (condition.is_paused && !condition.is_crashed && !has_observed_pause(id)) executor_.set_paused(id, true);
   }
