@@ -34,13 +34,14 @@ Level 1 is used. It saves only 10% of the contents, which therefore stay uncompr
 
 ## Measurements
 
-`checkpoint_benchmark scenarios/mission.toml RUNTIME JOBS TIME_MS...`. Other programs shared the machine in every run, so the targets are
-not yet shown for an idle one. A restore counts from reading the file until two cycles have run, in a new process.
+`checkpoint_benchmark scenarios/mission.toml RUNTIME JOBS TIME_MS...`. Other programs shared the machine in every run. The targets were
+met up to a load of 46 and missed above 58; each row is a single run. A restore counts from reading the file until two cycles have run, in a new process.
 
 | Runtime, jobs | Load average | Plant time, ms | Stop, ms | Restore, s |
 |---|---|---|---|---|
 | `lockstep`, 8 | 1 to 37 | 1,520 to 1,524 | 97, 90, 60, 47, 47 | 1.0 to 1.3 |
 | `lockstep`, 8 | 97 to 132 | 2,500; 3,600 | 192; 226 | 3.0 to 5.1 |
+| `lockstep`, 32 | 39 to 46 | 1,000; 2,500; 3,105; 3,600 | 78; 85; 54; 67 | 0.7 to 1.6 |
 | `lockstep`, 32 | 58 to 129 | 1,000; 2,500; 3,105 | 147; 251; 166 | not reached in the time allowed |
 | `inprocess`, 32 | 108 to 129 | 1,000; 2,500; 3,105; 3,600 | 48; 149; 60; 76 | 0.5 to 2.0 |
 
@@ -49,7 +50,7 @@ The fork servers now discard those pages: 7.5 CPU-s (cd7659fc). That commit also
 huge pages. Those two were not measured separately, and the stop did not visibly improve under load.
 
 Streaming a node's state into its mailbox, without a buffer in its process, should have halved the page faults. It gave stops of 85, 63, 63, 63 and 65 ms
-against the first row above, which is no clear gain, and was dropped.
+against the first row, which is no clear gain, and was dropped.
 
 ## What failed
 
