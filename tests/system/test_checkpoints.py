@@ -146,6 +146,31 @@ def test_changed_inputs_are_refused_by_name():
     assert Path("run/report.json").read_text() == report_text
 
 
+@pytest.mark.parametrize("station_count", [1, 2])
+def test_run_that_was_killed_at_its_start_resumes_after_a_check(station_count):
+    scenario = write_scenario(f"duration_ms = 300\nplant.unit_count = 1\nplant.station_count = {station_count}")
+    # These are the files of a run that has not yet written inputs.toml.
+    for directory in ["run"] if station_count == 1 else ["run/stations/s1", "run/stations/s2"]:
+        Path(directory, "nodes/archive1").mkdir(parents=True)
+        Path(directory, "replay.toml").touch()
+    if station_count > 1:
+        shutil.copy(scenario, "run/replay.toml")
+    run_peerex("check", "run", expected_status=3)
+    assert read_report("run")["verdict"] == "no_verdict"
+    assert "computing from 0 ms" in run_peerex("run", scenario, "--output", "run", "--resume", "--jobs", 2).stderr
+
+
+def test_resume_keeps_a_killed_run_whose_inputs_are_unknown():
+    scenario = write_scenario("duration_ms = 600000\nplant.unit_count = 1")
+    with start_peerex("run", scenario, "--output", "run", "--runtime", "realtime", "--jobs", 1) as process:
+        wait_until(lambda: list(Path("run/history").glob("*.segment")) and Path("run/replay.toml").stat().st_size > 0)
+        kill_host(process)
+    replay_text = Path("run/replay.toml").read_text()
+    options = ["--set", "duration_ms=300", "--output", "run", "--resume", *INPROCESS]
+    assert "inputs.toml" in run_peerex("run", scenario, *options, expected_status=2).stderr
+    assert Path("run/replay.toml").read_text() == replay_text
+
+
 def test_checkpoint_of_another_program_is_refused_and_the_run_is_recomputed():
     scenario = write_scenario(SCENARIO)
     other_program = Path(shutil.copy(PROGRAM, "other")).resolve()

@@ -66,8 +66,9 @@ std::string encode_summary(const Scenario& scenario, const std::filesystem::path
 void prepare_cascade_directory(const Scenario& scenario, const std::filesystem::path& run_directory,
                                std::span<const HostId> station_hosts, HostId self) {
   if (scenario.plant.station_count == 1 || std::ranges::count(station_hosts, self) == 0) return;
-  replace_file(run_directory / "replay.toml", format_scenario(scenario));
+  // Without this directory, the replay.toml of a killed cascade would be read as that of a started station.
   create_directories(get_station_directory(run_directory, 0).parent_path());
+  replace_file(run_directory / "replay.toml", format_scenario(scenario));
 }
 
 HostOutcome report_outcome(const OutcomeContext& context, const RunState& state) {

@@ -63,6 +63,18 @@ bool has_finished(const fs::path& station_directory) try {
   return false;
 }
 
+/// A station's replay.toml is empty until it has written inputs.toml, so a run that was killed earlier has no results,
+/// even if `peerex check` has since written a report. A power loss before the first checkpoint can empty inputs.toml.
+bool has_results_without_inputs(const fs::path& station_directory) {
+  const auto has_content = [](const fs::path& path) { return is_regular_file(path) && !fs::is_empty(path); };
+  const fs::path inputs_path = get_run_inputs_path(station_directory);
+  if (has_content(inputs_path)) return false;
+  if (exists(get_checkpoint_directory(station_directory) / "contents")) return true;
+  return has_content(station_directory / "replay.toml") &&
+         (exists(station_directory / "report.json") ||
+          (exists(get_history_directory(station_directory)) && !exists(inputs_path)));
+}
+
 RestorePoint decode_restore_point(Checkpoint checkpoint, const fs::path& station_directory, const Layout& layout,
                                   RestorePurpose purpose, int job_count) {
   RestorePoint point{std::make_shared<Checkpoint>(std::move(checkpoint))};
@@ -151,13 +163,15 @@ bool prepare_resume(const Scenario& scenario, RunOptions& options) {
   const FileDescriptor lock = lock_run_directory(run_directory, ExistingRun::kReplace);
   const std::vector<fs::path> directories = list_station_directories(run_directory, scenario.plant);
   // The stored run can have another number of stations.
-  const fs::path first_directory =
-      is_cascade_directory(run_directory) ? get_station_directory(run_directory, 0) : run_directory;
+  const bool is_cascade = is_cascade_directory(run_directory);
+  const fs::path first_directory = is_cascade ? get_station_directory(run_directory, 0) : run_directory;
+  const std::vector<fs::path> stored_directories =
+      is_cascade ? list_run_files(first_directory.parent_path()) : std::vector{run_directory};
   const fs::path inputs_path = get_run_inputs_path(first_directory);
   if (const std::string stored_text = try_read_file(inputs_path).value_or(""); !stored_text.empty()) {
     reject_changed_inputs(inputs_path, stored_text, options.checkpoints.inputs);
     options.checkpoints.inputs = stored_text;
-  } else if (exists(run_directory / "report.json") || exists(get_checkpoint_directory(first_directory) / "contents")) {
+  } else if (std::ranges::any_of(stored_directories, has_results_without_inputs)) {
     throw InputError("--resume: {} holds a run without {}; choose another --output, or pass --force instead",
                      run_directory.string(), inputs_path.string());
   }

@@ -26,10 +26,10 @@ constexpr std::uintmax_t kMinDeferredDeletionFreeBytes = std::uintmax_t{4} << 30
 /// Deleting a file waits for the device if the file system discards freed blocks.
 constexpr int kDeletionThreadCount = 4;
 
-/// replay.toml marks the directory as a run, so it is deleted last.
+/// replay.toml marks the directory as a run, so it is deleted last. --resume refuses a history without checkpoints/.
 constexpr auto kRunEntries = std::to_array<std::string_view>(
     {"report.json", "report.html", "junit.xml", "original.report.json", "original.report.html", "original.junit.xml",
-     "processes.json", "checkpoints", "history", "captures", "nodes", "stations", kInitialStateDirectory,
+     "processes.json", "history", "checkpoints", "captures", "nodes", "stations", kInitialStateDirectory,
      kReplacedRunDirectory, kRecoveryDirectory, "replay.toml"});
 
 /// Returns whether a run gives this name to an element of one of its directories.
