@@ -254,7 +254,9 @@ std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& res
       descriptions.push_back(describe_interval(start_ns, end_ns));
     add_list_note(notes, "Kept in full, around breaches and events", descriptions);
   }
-  if (run.get_scenario().is_stopped_early && run.get_scenario().duration_ns < result.duration_ns) {
+  // A replay's result has the duration of the original run.
+  if (run.get_info().replayed_run.empty() && run.get_scenario().is_stopped_early &&
+      run.get_scenario().duration_ns < result.duration_ns) {
     notes.push_back("Because of --max-events, replay.toml repeats only the time " +
                     describe_interval(0, run.get_scenario().duration_ns));
   }

@@ -190,6 +190,7 @@ def test_replay_recomputes_a_window_with_its_capture():
     window = ["--from-ms", 2900, "--to-ms", 3100]
     result = run_peerex("replay", "whole", *window, *capture, "--output", "window", "--jobs", 2)
     assert "checkpoint at 25" in result.stderr and "A replay" in result.stdout
+    assert "--max-events" not in result.stdout
     for table in TABLES:
         assert export_table("window", table, 2900, 4000) == export_table("whole", table, 2900, 3100), table
     content = Path("window/captures/u01.c1-a.pcap").read_bytes()
