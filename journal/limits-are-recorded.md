@@ -30,5 +30,5 @@ A history of format version 3 lacks the second limiter. There the V/Hz limiter c
 ## What was not removed
 
 The envelope, the thermal allowance and the tracker of faults beyond the premise are most of the checker's voltage code. A run without the faults beyond the premise would replace the last two,
-but needs the whole history and twice the time. Each of their clauses has a test of a false verdict behind it, so they stay. These fixes add about as many lines to `src/control` as they remove from
-`src/checker`, and remove 140 from `src/report`.
+but needs the whole history and twice the time. Each of their clauses has a test of a false verdict behind it, so they stay. These fixes (2937fa69) add 7 lines to `src/control` and
+`src/checker` together, and remove about 135 from `src/report`.

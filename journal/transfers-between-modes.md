@@ -34,3 +34,21 @@ Three known false fails had two causes in the regulator. The checker was right e
 Field flashing then cannot depend on the soft start's flag. It needs a low voltage, an open breaker, and a field current below 1 pu, which excludes a breaker that opens in a short circuit.
 
 **Cost.** A voltage request during a field-current ramp after de-excitation needs 10 s for the last 0.1 pu instead of 1 s. After that ramp, it is faster than before.
+
+## Comparison with the previous release
+
+2,000 random runs of one or two units mixed mode changes, limiters, exciters, ramp rates and grid events. They ran on the code of 2937fa69 before its last rebase.
+
+| f9ad183 | Now | Runs | Cause |
+|---|---|---|---|
+| `pass`, `outside`, `undecided` | The same | 1,938 | |
+| `fail` | `outside` | 14 | By their first violations, a stale reference or an overridden limiter |
+| `fail` | `pass` or `undecided` | 5 | Two noisy ramp starts, one stale reference, and two overshoots of a fast soft start that is now a transfer |
+| `undecided` | `pass` | 11 | Not examined singly. Most have an open breaker, where the transfer from a low voltage is faster |
+| `pass` | `undecided` | 5 | The cost above: the run ends on the slower ramp |
+| `fail` | `fail` | 27 | 24 have a ramp of 3 to 100 times the default rate, and those examined overshoot. Two resynchronise in `field_current` mode, and one swings with a tightened stator limit; these three were not investigated |
+
+Of 335 runs aimed at the causes, 33 went from `fail` to `outside` and 3 from `undecided` to `pass`, and the rest kept their verdicts. In the 90 after de-excitation, the worst distance from the twin fell from 0.17% to 0.053%.
+
+A campaign of 1,000 runs with seed 340117 has no failure in either program, and 17 runs of each have the verdict `fail`. `outside` rose from 436 to 457, `undecided` fell from 404 to 385, and `pass` from 143 to 141.
+That program also has this release's other changes, and the differences were not traced to single runs.
