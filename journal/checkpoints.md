@@ -45,6 +45,15 @@ met up to a load of 46 and missed above 58; each row is a single run. A restore 
 | `lockstep`, 32 | 58 to 129 | 1,000; 2,500; 3,105 | 147; 251; 166 | not reached in the time allowed |
 | `inprocess`, 32 | 108 to 129 | 1,000; 2,500; 3,105; 3,600 | 48; 149; 60; 76 | 0.5 to 2.0 |
 
+On an idle 32-core AMD EPYC, at f571662a, three runs at each of those four plant times met both targets:
+
+| Runtime, 32 jobs | Stop, ms | Write in the background, ms | Restore, s |
+|---|---|---|---|
+| `lockstep` | 29 to 73 | 118 to 1,041 | 0.62 to 1.46 |
+| `inprocess` | 13 to 40 | 126 to 808 | 0.24 to 1.07 |
+
+The mission itself, alternating with f9ad183 there, took 6.47, 6.65 and 6.38 s against 6.09, 6.72 and 6.31 s, and in one process 2.76, 2.90 and 2.78 s against 2.68, 2.87 and 2.85 s.
+
 A restore in `lockstep` at 3,600 ms first took 21 CPU-s (f0251f52), because each of 724 forks copied the page tables of the checkpoint in memory.
 The fork servers now discard those pages: 7.5 CPU-s (cd7659fc). That commit also restores the disks while the nodes load, and saves large nodes into
 huge pages. Those two were not measured separately, and the stop did not visibly improve under load.
