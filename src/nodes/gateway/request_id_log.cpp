@@ -68,9 +68,38 @@ void RequestIdLog::merge_record(RequestIdRecord record) {
   if (slots_.size() < capacity_) {
     slots_.emplace_back();
     chain_distances_.emplace_back();
-  } else if (record.sequence <= slots_[end_ % capacity_].sequence) {
-    return;
+  } else {
+    if (record.sequence <= skip_recent_records()) return;
+    ++eviction_count_;
   }
+  append_record(record);
+}
+
+std::uint64_t RequestIdLog::skip_recent_records() {
+  for (std::size_t count = 0; count < capacity_; ++count) {
+    const RequestIdRecord& record = slots_[end_ % capacity_];
+    if (find_record(record.key) != &record) return 0;
+    // Until then, half of the oldest eighth is left.
+    if (record.sequence > max_evictable_sequence_ && eviction_count_ >= capacity_ / 16) {
+      std::vector<std::uint64_t> sequences;
+      sequences.reserve(capacity_);
+      for (const RequestIdRecord& slot : slots_) {
+        if (slot.format_version != 0) sequences.push_back(slot.sequence);
+      }
+      const auto last_evictable =
+          sequences.begin() + std::min<std::ptrdiff_t>((capacity_ - 1) / 8, std::ssize(sequences) - 1);
+      std::ranges::nth_element(sequences, last_evictable);
+      max_evictable_sequence_ = *last_evictable;
+      eviction_count_ = 0;
+    }
+    if (record.sequence <= max_evictable_sequence_) return record.sequence;
+    append_record(record);
+  }
+  // Only a forged checkpoint has no such slot.
+  return 0;
+}
+
+void RequestIdLog::append_record(RequestIdRecord record) {
   record.wrap_count = end_ / capacity_;
   record.format_version = RequestIdRecord::kFormatVersion;
   record.checksum = record.compute_checksum();

@@ -46,9 +46,12 @@ static_assert(sizeof(RequestIdRecord) == 32, "a record must lie within one secto
 
 /// The newest records of a plant's request ids, as a ring buffer. A record has a *position*, which counts from 0, and
 /// lies in slot position mod capacity. A change of an id appends a record. Memory grows to 36 bytes for each slot.
+///
+/// Copied records arrive out of their order of age. So a full log replaces only a record that is outdated or among the
+/// oldest eighth by sequence. Any other keeps its slot, and gets that slot's next position.
 class RequestIdLog {
  public:
-  /// Exceeds the 1,728,000 ids of 24 hours at 20 requests a second.
+  /// Seven eighths of it exceed the 1,728,000 ids of 24 hours at 20 requests a second.
   static constexpr std::size_t kCapacity = std::size_t{1} << 21;
 
   /// Loads the intact records of `file`, which may have any content.
@@ -75,7 +78,7 @@ class RequestIdLog {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(slots_);
+    archive(slots_, max_evictable_sequence_, eviction_count_);
     if constexpr (Archive::kIsLoading) {
       archive.require(slots_.size() <= capacity_, "the request id log exceeds its capacity");
       index_slots();
@@ -85,14 +88,22 @@ class RequestIdLog {
  private:
   static constexpr std::size_t kBucketCount = std::size_t{1} << 16;
 
-  /// Derives all other members from slots_, and vacates the slots that are damaged or outdated.
+  /// Derives the positions and the index from slots_, and vacates the slots that are damaged or outdated.
   void index_slots();
   void index_record(std::uint64_t position);
+  /// Stores `record` at the position end_, whose slot must exist.
+  void append_record(RequestIdRecord record);
+  /// Advances end_ of a full log to the next slot that may be replaced. Returns the sequence of the information that
+  /// this would lose, or 0.
+  [[nodiscard]] std::uint64_t skip_recent_records();
 
   std::size_t capacity_;
   std::deque<RequestIdRecord> slots_;
   std::uint64_t end_ = 0;
   std::uint64_t highest_sequence_ = 0;
+  /// The highest sequence of the oldest eighth, and how many records were replaced since it was computed.
+  std::uint64_t max_evictable_sequence_ = 0;
+  std::uint64_t eviction_count_ = capacity_;
   /// By key mod kBucketCount: 1 + the position of the newest record, or 0. Empty until the log has a record.
   std::vector<std::uint64_t> bucket_ends_;
   /// By slot: the distance to the position of the bucket's previous record, at most capacity_.

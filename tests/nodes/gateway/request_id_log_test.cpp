@@ -95,5 +95,36 @@ TEST(RequestIdLog, OldLogOfAPeerEvictsNoNewerRecord) {
   EXPECT_EQ(list_known_indices(old_log), expected_indices);
 }
 
+TEST(RequestIdLog, FullLogKeepsTheNewestIdsInWhateverOrderItCopiedThem) {
+  constexpr std::uint64_t kCapacity = 256;
+  constexpr std::uint64_t kRecentCount = 8;
+  RequestIdLog peer_log({}, kCapacity);
+  add_ids(peer_log, 1, kCapacity + 1);
+  RequestIdLog log({}, kCapacity);
+  std::uint64_t next_index = kCapacity + 1;
+  for (std::uint64_t count = 0; count < kCapacity; ++count) {
+    log.merge_record(peer_log.get_slot((count + kCapacity - kRecentCount) % kCapacity));
+    if (count % 50 != 0) continue;
+    add_ids(log, next_index, next_index + 1);
+    ++next_index;
+  }
+  for (; next_index < 3 * kCapacity; ++next_index) {
+    if (next_index % 100 == 0) log = RequestIdLog(log.encode_slots(0, kCapacity), kCapacity);
+    add_ids(log, next_index, next_index + 1);
+    for (std::uint64_t age = 0; age < kCapacity * 7 / 8; ++age)
+      ASSERT_NE(log.find_record(make_key(next_index - age)), nullptr) << "id " << next_index << ", age " << age;
+  }
+}
+
+TEST(RequestIdLog, OutdatedRecordThatIsOutOfOrderDoesNotHideItsSuccessor) {
+  RequestIdLog log({}, kSmallCapacity);
+  log.merge_record({.key = make_key(50), .version = 9, .sequence = 50});
+  for (std::uint64_t index = 1; index < 7; ++index) log.merge_record({.key = make_key(index), .sequence = index});
+  log.merge_record({.key = make_key(50), .version = 0, .sequence = 50});
+  log.merge_record({.key = make_key(7), .sequence = 7});
+  EXPECT_EQ(log.find_record(make_key(50))->version, 0);
+  EXPECT_EQ(list_known_indices(log), (std::vector<std::uint64_t>{1, 2, 3, 4, 5, 6, 7, 50}));
+}
+
 }  // namespace
 }  // namespace peerex
