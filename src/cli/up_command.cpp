@@ -10,6 +10,7 @@
 #include "config/text_input.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
+#include "core/resource_limits.h"
 #include "operator/distributed/plant_host.h"
 #include "operator/runner/cascade_runner.h"
 #include "plugin/library.h"
@@ -108,6 +109,7 @@ class UpCommand : public PlantCommand {
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
+    raise_open_file_limit();
     if (plant_.allow_iec104_writes && !plant_.iec104_port)
       throw InputError("--allow-iec104-writes requires --iec104-port");
     std::ranges::for_each(plant_.dns_names, validate_dns_name);

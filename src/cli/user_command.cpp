@@ -33,11 +33,7 @@ void change_user_of_stopped_plant(const PlantDirectory& directory, const json& r
 
 void request_user_change(const PlantDirectory& directory, const json& request) {
   if (!directory.is_running()) return change_user_of_stopped_plant(directory, request);
-  // A host that has lost the majority ends the wait some time after this.
-  const auto expiry_time = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  json arguments = request;
-  arguments["expiry_time"] = expiry_time.time_since_epoch().count();
-  receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kChangeUser, std::move(arguments)).get());
+  receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kChangeUser, request).get());
 }
 
 /// Adds a user that no station has to all of them, or removes one from those that have it.

@@ -18,6 +18,7 @@ struct LoggedRequest {
   BootId origin = 0;
   /// Counts the requests of `origin` from 1. A replica ignores one that is not above those that it has executed.
   std::uint64_t sequence_number = 0;
+  /// If it is empty, this only says that the request, which has the same cycle, has expired since it was logged.
   std::string packet;
 };
 

@@ -3,7 +3,6 @@
 #include "cluster/link/host_sockets.h"
 #include "core/cpus.h"
 #include "operator/plant/control_socket.h"
-#include "operator/service/request_expiry.h"
 
 namespace peerex {
 namespace {
@@ -15,12 +14,13 @@ constexpr Cycle kMaxLeadCycleCount = kHorizonCycleCount / 2;
 }  // namespace
 
 InputSequencer::InputSequencer(Replication& replication, HostMonitor& monitor, Epoch epoch, SequencedRun run,
-                               LogPoint log_end)
+                               LogPoint log_end, const RequestExpiry& executed_writes)
     : replication_(replication),
       monitor_(monitor),
       epoch_(epoch),
       run_(std::move(run)),
       first_own_cycle_(log_end.horizon_ns),
+      executed_writes_(executed_writes),
       horizon_(first_own_cycle_),
       last_input_cycle_(first_own_cycle_ + 1) {}
 
@@ -31,30 +31,51 @@ void InputSequencer::log_inputs(Cycle cycle, std::map<NodeId, ProcessChange> nod
   callback_time_ns_ = read_monotonic_clock_ns();
   if (length != logged_length_ || !node_states.empty())
     append_inputs({.node_states = std::move(node_states), .segment_length = length});
-  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&InputSequencer::log_requests, this));
+  if (!thread_.joinable())
+    thread_ = std::jthread(std::bind_front(&InputSequencer::log_requests, this), executed_writes_);
 }
 
-void InputSequencer::log_requests(const std::stop_token& stop) try {
+void InputSequencer::log_requests(const std::stop_token& stop, RequestExpiry expiry) try {
   set_allowed_cpus(run_.cpus);
-  RequestExpiry expiry;
   while (true) {
     CycleInputs inputs{monitor_.take_requests(epoch_, stop)};
     if (inputs.requests.empty()) return;
     std::vector<nlohmann::json> documents;
     for (const LoggedRequest& request : inputs.requests)
       expiry.record_write(documents.emplace_back(nlohmann::json::parse(request.packet)));
+    std::vector<WaitingWrite> writes;
     for (std::size_t index = 0; index < documents.size(); ++index) {
-      expiry.mark_request(documents[index]);
-      inputs.requests[index].packet = format_json(documents[index]);
-      if (documents[index]["command"] != get_name(SimulatorCommand::kStop)) continue;
-      for (const auto& [host, report] : monitor_.list_reports()) inputs.stopped_boots.push_back(report.boot_id);
+      LoggedRequest& request = inputs.requests[index];
+      nlohmann::json& document = documents[index];
+      expiry.mark_request(document);
+      request.packet = format_json(document);
+      if (document["command"] == get_name(SimulatorCommand::kStop)) {
+        for (const auto& [host, report] : monitor_.list_reports()) inputs.stopped_boots.push_back(report.boot_id);
+      } else if (RequestExpiry::is_write(document) && document["is_expired"] == false) {
+        writes.push_back({0, request.origin, request.sequence_number, std::move(document)});
+      }
     }
     const std::scoped_lock lock(mutex_);
+    expire_superseded_writes(expiry);
     append_inputs(std::move(inputs));
+    for (WaitingWrite& write : writes) {
+      write.cycle = last_input_cycle_;
+      waiting_writes_.push_back(std::move(write));
+    }
   }
 } catch (...) {
   const std::scoped_lock lock(mutex_);
   error_ = std::current_exception();
+}
+
+void InputSequencer::expire_superseded_writes(const RequestExpiry& expiry) {
+  std::map<Cycle, CycleInputs> expiries;
+  std::erase_if(waiting_writes_, [&](const WaitingWrite& write) {
+    if (!expiry.is_superseded(write.request)) return false;
+    expiries[write.cycle].requests.push_back({write.origin, write.sequence_number, ""});
+    return true;
+  });
+  for (auto& [cycle, inputs] : expiries) append_entry(cycle, std::move(inputs), cycle + 1, true);
 }
 
 void InputSequencer::append_inputs(CycleInputs inputs) {
@@ -89,9 +110,10 @@ bool InputSequencer::may_compute(Cycle cycle, LogPoint read_point) {
   const std::scoped_lock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
   std::erase_if(uncommitted_entries_, [&](const auto& entry) { return entry.end_index <= read_point.index; });
-  return !has_ended_ && cycle < read_point.horizon_ns &&
-         std::ranges::none_of(uncommitted_entries_,
-                              [&](const UncommittedEntry& entry) { return entry.cycle <= cycle; });
+  const auto is_due = [&](const auto& entry) { return entry.cycle <= cycle; };
+  if (has_ended_ || cycle >= read_point.horizon_ns || std::ranges::any_of(uncommitted_entries_, is_due)) return false;
+  std::erase_if(waiting_writes_, is_due);
+  return true;
 }
 
 void InputSequencer::add_cycle_time(TimeNs duration_ns) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "cluster/log/moving_average.h"
 #include "cluster/replication/replication.h"
 #include "operator/distributed/host_monitor.h"
 #include "operator/runner/segment_length.h"
+#include "operator/service/request_expiry.h"
 
 namespace peerex {
 
@@ -19,8 +22,10 @@ struct SequencedRun {
 /// its own logs the requests as they arrive; the simulator's thread calls the functions.
 class InputSequencer {
  public:
-  /// `log_end` is where the earlier epochs have left the log. The references outlive the sequencer.
-  InputSequencer(Replication& replication, HostMonitor& monitor, Epoch epoch, SequencedRun run, LogPoint log_end);
+  /// `log_end` is where the earlier epochs have left the log. `executed_writes` has their writes by the first
+  /// log_inputs(). The references outlive the sequencer.
+  InputSequencer(Replication& replication, HostMonitor& monitor, Epoch epoch, SequencedRun run, LogPoint log_end,
+                 const RequestExpiry& executed_writes);
 
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   /// An earlier epoch can have computed the segments before this cycle, so they must be repeated unchanged.
@@ -45,8 +50,16 @@ class InputSequencer {
     Cycle cycle;
   };
 
-  void log_requests(const std::stop_token& stop);
-  /// These two require mutex_.
+  struct WaitingWrite {
+    Cycle cycle = 0;
+    BootId origin = 0;
+    std::uint64_t sequence_number = 0;
+    nlohmann::json request;
+  };
+
+  void log_requests(const std::stop_token& stop, RequestExpiry expiry);
+  /// These three require mutex_.
+  void expire_superseded_writes(const RequestExpiry& expiry);
   void append_inputs(CycleInputs inputs);
   void append_entry(Cycle cycle, CycleInputs inputs, Cycle horizon, bool blocks_plant);
 
@@ -55,6 +68,7 @@ class InputSequencer {
   Epoch epoch_;
   SequencedRun run_;
   Cycle first_own_cycle_;
+  const RequestExpiry& executed_writes_;
   SegmentLength segment_length_;
 
   /// Guards the members up to thread_.
@@ -69,6 +83,8 @@ class InputSequencer {
   TimeNs callback_time_ns_ = 0;
   /// Those before whose cycle the plant must wait, in log order.
   std::deque<UncommittedEntry> uncommitted_entries_;
+  /// The logged writes whose cycle the plant has not been permitted to compute.
+  std::vector<WaitingWrite> waiting_writes_;
   bool has_ended_ = false;
   std::exception_ptr error_;
   MovingAverage cycle_time_{kMillisecond};

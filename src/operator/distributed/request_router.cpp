@@ -4,6 +4,7 @@
 
 #include "cluster/link/host_sockets.h"
 #include "core/error.h"
+#include "core/resource_limits.h"
 #include "operator/distributed/host_commands.h"
 #include "operator/plant/exit_report.h"
 
@@ -35,6 +36,8 @@ RequestRouter::RequestRouter(const FileDescriptor& listener, const HostNetwork& 
       replication_(replication),
       monitor_(monitor),
       timeout_ns_(timeout_ns),
+      max_new_connection_count_(std::min(kMaxConnectionCount, get_max_client_connection_count() / 8)),
+      max_held_connection_count_(get_max_client_connection_count() - max_new_connection_count_),
       thread_(std::bind_front(&RequestRouter::run_thread, this)) {}
 
 FileDescriptor RequestRouter::accept_connection() {
@@ -59,9 +62,10 @@ void RequestRouter::run_thread(const std::stop_token& stop) {
   for (TimeNs executor_time_ns = -kNever, majority_time_ns = -kNever; !stop.stop_requested();) {
     std::vector<pollfd> sockets{{listener_.get(), POLLIN}};
     for (const auto& [connection, deadline_ns] : new_connections) sockets.push_back({connection.get(), POLLIN});
-    wait_for_events(std::span(sockets).subspan(new_connections.size() < kMaxConnectionCount ? 0 : 1), kPollIntervalNs);
+    wait_for_events(std::span(sockets).subspan(new_connections.size() < max_new_connection_count_ ? 0 : 1),
+                    kPollIntervalNs);
     const TimeNs now_ns = read_monotonic_clock_ns();
-    while (new_connections.size() < kMaxConnectionCount) {
+    while (new_connections.size() < max_new_connection_count_) {
       FileDescriptor connection = accept_control_connection(listener_);
       if (connection.get() < 0) break;
       new_connections.emplace_back(std::move(connection), now_ns + kRequestTimeoutNs);
@@ -79,10 +83,10 @@ void RequestRouter::run_thread(const std::stop_token& stop) {
         new_connections.emplace_back(std::move(connection), deadline_ns);
       }
     }
-    // The clients can use another host. Their requests can still take effect. A fault has no id that makes its retry
-    // safe, so its client waits for the result, or for the expiry after which no executor accepts it.
+    // The clients can use another host. Their requests can still take effect. The client of an unrepeatable one
+    // waits for the result, or for the expiry after which no executor accepts it.
     for (auto& [sequence_number, pending] : pending_requests_) {
-      if (is_isolated && !pending.changes_faults) pending.connection = {};
+      if (is_isolated && (!pending.is_unrepeatable || pending.expiry_ns < now_ns)) pending.connection = {};
     }
     std::erase_if(pending_requests_,
                   [&](const auto& entry) { return entry.second.expiry_ns < now_ns - kRequestTimeoutNs; });
@@ -106,22 +110,32 @@ void RequestRouter::route_request(FileDescriptor connection, const std::string& 
                         format_json(execute_host_command(*command, request, network_, replication_, monitor_)));
     return;
   }
-  const TimeNs expiry_ns = request.value("expiry_time", kNever);
   // The notice of an abandoned attempt, which has no expiry, and an attempt's result must reach the log however late.
   const bool is_notice = command == SimulatorCommand::kSetpoint
-                             ? expiry_ns == kNever
+                             ? !request.contains("expiry_time")
                              : command == SimulatorCommand::kAudit && !request.contains("acknowledgements");
   if (!is_serving() && !is_notice)
     return refuse_request(connection, "this host is not current with a majority of the hosts; see operator/log");
-  if (local_connections_.size() == kMaxConnectionCount || pending_requests_.size() >= kMaxPendingRequestCount)
+  const bool can_hold_connection = !lacks_descriptors();
+  if (local_connections_.size() == kMaxConnectionCount || pending_requests_.size() >= kMaxPendingRequestCount ||
+      (!can_hold_connection && !is_notice))
     return refuse_request(connection, "the simulator is overloaded");
   if (!command || !is_logged(*command)) return local_connections_.push_back(std::move(connection));
   std::ignore = receive_control_packet(connection.get());
   if (changes_faults(*command)) request["run"] = run_number_.load();
+  const TimeNs expiry_ns = is_notice ? kNever : request.value("expiry_time", read_monotonic_clock_ns() + timeout_ns_);
+  if (!can_hold_connection) connection = {};
   pending_requests_[++request_count_] = {std::move(connection), format_json(request), expiry_ns,
-                                         changes_faults(*command)};
+                                         is_unrepeatable(*command, request)};
 } catch (const std::exception& error) {
   refuse_request(connection, error.what());
+}
+
+bool RequestRouter::lacks_descriptors() const {
+  if (local_connections_.size() + pending_requests_.size() < max_held_connection_count_) return false;
+  const auto is_connected = [](const auto& entry) { return entry.second.connection.get() >= 0; };
+  return local_connections_.size() + std::ranges::count_if(pending_requests_, is_connected) >=
+         max_held_connection_count_;
 }
 
 void RequestRouter::forward_requests(const StationExecutor& executor) {

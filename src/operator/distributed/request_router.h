@@ -11,7 +11,7 @@ namespace peerex {
 class RequestRouter {
  public:
   /// The references outlive the router. It refuses requests once it has known no executor for `timeout_ns`, and
-  /// sooner if this host is isolated.
+  /// sooner if this host is isolated. A client's request without an "expiry_time" expires after `timeout_ns`.
   RequestRouter(const FileDescriptor& listener, const HostNetwork& network, Replication& replication,
                 HostMonitor& monitor, TimeNs timeout_ns);
 
@@ -34,13 +34,15 @@ class RequestRouter {
     std::string packet;
     /// In this host's monotonic time. The request is forgotten some time after it.
     TimeNs expiry_ns = kNever;
-    bool changes_faults = false;
+    bool is_unrepeatable = false;
     /// The last executor that it was sent to.
     Epoch epoch = 0;
   };
 
   void run_thread(const std::stop_token& stop);
   void route_request(FileDescriptor connection, const std::string& packet);
+  /// Returns whether another request would exceed the descriptors for clients. Requires mutex_.
+  [[nodiscard]] bool lacks_descriptors() const;
   /// Sends each request that `executor` has not got.
   void forward_requests(const StationExecutor& executor);
 
@@ -49,6 +51,9 @@ class RequestRouter {
   Replication& replication_;
   HostMonitor& monitor_;
   TimeNs timeout_ns_;
+  /// Of the connections whose request is unread, and of all others.
+  std::size_t max_new_connection_count_;
+  std::size_t max_held_connection_count_;
   std::atomic<bool> is_replica_current_ = false;
   std::atomic<std::uint64_t> run_number_ = 0;
   std::atomic<bool> has_recent_executor_ = false;

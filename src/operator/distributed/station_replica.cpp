@@ -260,7 +260,8 @@ void StationReplica::update_role(SimulationControl& control) {
   if (!sequencer_ && epoch != 0) {
     read_entries(0);
     sequencer_.emplace(host_.replication, host_.monitor, epoch,
-                       SequencedRun{start_.number, plant_.timing.first_cycle, cpus_}, state_.read_point);
+                       SequencedRun{start_.number, plant_.timing.first_cycle, cpus_}, state_.read_point,
+                       executed_writes_);
     epoch_ = epoch;
     log_wait_ns_ = 0;
     epoch_start_ns_ = read_monotonic_clock_ns();
@@ -407,12 +408,18 @@ void StationReplica::apply_inputs(SimulationControl& control, SimulatorService& 
     logged_node_states_.erase(node);
     if (state_.failed_nodes.erase(node) > 0 && change != ProcessChange::kContinued) state_.failed_nodes[node] = change;
   }
+  std::set<std::pair<BootId, std::uint64_t>> expired_requests;
+  for (const LoggedRequest& request : inputs.requests) {
+    if (request.packet.empty()) expired_requests.emplace(request.origin, request.sequence_number);
+  }
   for (const LoggedRequest& request : inputs.requests) {
     std::uint64_t& sequence_number = state_.sequence_numbers[request.origin];
     if (request.sequence_number <= sequence_number) continue;
     sequence_number = request.sequence_number;
     FileDescriptor connection = host_.router.take_connection(request);
-    const auto document = nlohmann::json::parse(request.packet);
+    auto document = nlohmann::json::parse(request.packet);
+    if (expired_requests.contains({request.origin, sequence_number})) document["is_expired"] = true;
+    executed_writes_.record_executed_write(document);
     if (document.contains("run") && document["run"] != start_.number) {
       send_control_packet(connection.get(), format_unavailable_reply("the request's run has ended"));
     } else if (document["command"] != get_name(SimulatorCommand::kSynchronize)) {

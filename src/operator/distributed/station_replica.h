@@ -128,6 +128,8 @@ class StationReplica {
   ReplicaProgress awaited_progress_;
 
   // The executor's.
+  /// For a later epoch of this host, whose clock is not that of the earlier executors.
+  RequestExpiry executed_writes_ = RequestExpiry::assume_recent_writes();
   std::optional<InputSequencer> sequencer_;
   TimeNs epoch_start_ns_ = 0;
   /// The present segment is new: no earlier epoch can have computed it.

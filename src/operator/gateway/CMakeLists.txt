@@ -1,5 +1,5 @@
 pkg_check_modules(modbus REQUIRED IMPORTED_TARGET libmodbus)
-peerex_add_module(operator_gateway MODULES core iec104 config control nodes_interface nodes_gateway nodes_messages
+peerex_add_module(operator_gateway MODULES core iec104 config control nodes_interface nodes_common nodes_gateway nodes_messages
                                            operator_audit
                                            operator_plant operator_view operator_console)
 target_link_libraries(peerex_operator_gateway PRIVATE PkgConfig::modbus)

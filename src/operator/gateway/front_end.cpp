@@ -14,6 +14,7 @@
 #include "core/error.h"
 #include "core/random.h"
 #include "core/request_id.h"
+#include "core/resource_limits.h"
 #include "nodes/gateway/request_queue.h"
 #include "operator/gateway/audit_reports.h"
 #include "operator/gateway/peer_client.h"
@@ -41,6 +42,8 @@ constexpr std::chrono::milliseconds kRecordTimeout{500};
 constexpr std::chrono::seconds kAuditTimeout{2};
 /// Shorter than kRecordTimeout and than any failover.
 constexpr std::chrono::milliseconds kMaxStepInterval{250};
+/// A quarter of a unit's request queue. No other host knows a stored attempt until it is recorded.
+constexpr std::size_t kMaxConcurrentRecordCount = RequestQueue::kCapacity / 4;
 /// Twice the longest segment of a running plant. A greater difference comes from a fault of a gateway's clock.
 constexpr Cycle kMaxGatewaySkewCycles = 8;
 
@@ -67,22 +70,26 @@ Awaitable<void> wait_for_timer(std::shared_ptr<asio::steady_timer> timer) {
 
 }  // namespace
 
+Awaitable<std::shared_ptr<void>> reserve_outgoing_connection() {
+  thread_local CoroutineMutex reservations(get_open_file_limit() / 8);
+  return reservations.acquire_lock();
+}
+
 Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
   asio::steady_timer timer(co_await asio::this_coro::executor, duration);
   co_await timer.async_wait(use_awaitable);
 }
 
 FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options,
-                   GatewayStepTimes& step_times)
+                   SharedGatewayState& shared_state)
     : options_(options),
-      step_times_(step_times),
-      shared_step_time_ns_(step_times.at(plant.layout.get_role_index(gateway))),
+      step_times_(shared_state.step_times),
+      shared_step_time_ns_(shared_state.step_times.at(plant.layout.get_role_index(gateway))),
       model_(plant, gateway),
       last_arrival_times_(plant.layout.unit_count),
       report_signal_(context_, check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
-      unrecorded_attempts_(
-          options.directory.get_state_directory() / (plant.layout.get_node_name(gateway) + "_attempts.json"),
-          plant.layout.unit_count) {
+      unrecorded_attempts_(options.directory.get_state_directory(), plant.layout, gateway,
+                           shared_state.attempt_write_counts) {
   spawn_task(receive_reports());
   spawn_task(record_stored_attempts());
   spawn_task(poll_telemetry());
@@ -131,7 +138,8 @@ const AuditState& FrontEnd::read_audit_state() {
 }
 
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
-  if (submission.declared_kind == AttemptKind::kAbandoned) co_return co_await attempt_setpoint(submission, nullptr);
+  if (submission.declared_kind == AttemptKind::kAbandoned || submission.is_overloaded)
+    co_return co_await attempt_setpoint(submission, nullptr);
   nlohmann::json report = make_setpoint_report(model_, submission);
   SetpointOutcome outcome = co_await attempt_setpoint(submission, report);
   if (submission.returns_request_id) report["request_id"] = outcome.request_id;
@@ -140,7 +148,8 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
 }
 
 Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submission, nlohmann::json audit_report) {
-  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind, actor] = submission;
+  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind, actor,
+               is_overloaded] = submission;
   const TimeNs start_ns = step_time_ns_;
   const std::uint64_t known_version = model_.get_known_version(unit);
   SetpointOutcome outcome{
@@ -157,14 +166,20 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     outcome.reply = *(co_await execute_request(request, request_id, arrival_time, std::nullopt))->reply;
     co_return outcome;
   }
+  if (is_overloaded) {
+    outcome.reply = make_unwritten_reply(request, ReplyReason::kOverloaded);
+    if (!is_gateway_request_id(outcome.request_id)) co_await record_unknown_result(submission, request, false);
+    co_return outcome;
+  }
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   bool is_recorded = true;
-  const std::optional<UnrecordedAttempt> stored = unrecorded_attempts_.find_attempt(unit, request_id);
-  if (stored && is_valid && request.kind == AttemptKind::kRetriable)
-    is_recorded = co_await record_stored_attempt(*stored);
+  if (is_valid && request.kind == AttemptKind::kRetriable) {
+    const std::optional<UnrecordedAttempt> stored = co_await unrecorded_attempts_.find_attempt(unit, request_id);
+    if (stored) is_recorded = co_await record_stored_attempt(*stored);
+  }
   bool is_answered_by_step = false;
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
@@ -320,23 +335,39 @@ Awaitable<void> FrontEnd::record_stored_attempts() {
     const TimeNs start_ns = step_time_ns_;
     co_await sleep_for(kMaxStepInterval);
     if (step_time_ns_ <= std::max<TimeNs>(start_ns, 0)) continue;
+    std::vector<UnrecordedAttempt> attempts = unrecorded_attempts_.list_attempts();
     std::set<UnitId> failed_units;
-    for (const UnrecordedAttempt& attempt : unrecorded_attempts_.list_attempts()) {
-      const bool is_pending = std::ranges::any_of(pending_requests_, [&](const auto& pending) {
-        return pending->request.request_key == derive_seed(0, attempt.request_id);
+    std::size_t task_count = std::min(attempts.size(), kMaxConcurrentRecordCount);
+    const auto timer = std::make_shared<asio::steady_timer>(context_, WallTime::max());
+    for (std::size_t count = task_count; count > 0; --count) {
+      asio::co_spawn(context_, record_listed_attempts(attempts, failed_units), [&](const std::exception_ptr& error) {
+        if (error) std::rethrow_exception(error);
+        if (--task_count == 0) timer->expires_at(WallTime::min());
       });
-      if (is_pending || failed_units.contains(attempt.unit) ||
-          !unrecorded_attempts_.find_attempt(attempt.unit, attempt.request_id))
-        continue;
-      // A unit without a quorum must not add a notice to the history in each pass.
-      const std::optional<Setpoint> setpoint = co_await read_setpoint(attempt.unit, std::chrono::steady_clock::now());
-      if (setpoint) {
-        std::ignore = co_await record_stored_attempt(attempt);
-      } else {
-        failed_units.insert(attempt.unit);
-      }
     }
+    if (task_count > 0) co_await wait_for_timer(timer);
     co_await unrecorded_attempts_.write_changes();
+  }
+}
+
+Awaitable<void> FrontEnd::record_listed_attempts(std::vector<UnrecordedAttempt>& attempts,
+                                                 std::set<UnitId>& failed_units) {
+  while (!attempts.empty()) {
+    const UnrecordedAttempt attempt = std::move(attempts.back());
+    attempts.pop_back();
+    const bool is_pending = std::ranges::any_of(pending_requests_, [&](const auto& pending) {
+      return pending->request.request_key == derive_seed(0, attempt.request_id);
+    });
+    if (is_pending || failed_units.contains(attempt.unit) ||
+        !unrecorded_attempts_.has_own_attempt(attempt.unit, attempt.request_id))
+      continue;
+    // A unit without a quorum must not add a notice to the history in each pass.
+    const std::optional<Setpoint> setpoint = co_await read_setpoint(attempt.unit, std::chrono::steady_clock::now());
+    if (setpoint) {
+      std::ignore = co_await record_stored_attempt(attempt);
+    } else {
+      failed_units.insert(attempt.unit);
+    }
   }
 }
 
@@ -365,10 +396,12 @@ Awaitable<nlohmann::json> FrontEnd::call_simulator(SimulatorCommand command, nlo
 
 Awaitable<std::string> FrontEnd::exchange_packets(SimulatorCommand command, nlohmann::json arguments,
                                                   std::optional<WallTime> decision_time, int* open_socket) {
-  const std::chrono::nanoseconds timeout = options_.log_timeout.value_or(kSimulatorTimeout);
-  if (changes_faults(command) || command == SimulatorCommand::kSynchronize)
-    arguments["expiry_time"] = (std::chrono::steady_clock::now() + timeout).time_since_epoch().count();
-  const FileDescriptor connection = [&] {
+  const WallTime deadline = std::chrono::steady_clock::now() + options_.log_timeout.value_or(kSimulatorTimeout);
+  const bool needs_confirmation = is_unrepeatable(command, arguments);
+  if (needs_confirmation || command == SimulatorCommand::kSynchronize)
+    arguments["expiry_time"] = deadline.time_since_epoch().count();
+  const std::shared_ptr<void> reservation = co_await reserve_outgoing_connection();
+  FileDescriptor connection = [&] {
     const SendGuard guard;
     return send_simulator_request(options_.directory, command, std::move(arguments), SOCK_NONBLOCK, [&](int socket) {
       if (decision_time) SendGuard::watch_socket(socket, *decision_time);
@@ -376,22 +409,29 @@ Awaitable<std::string> FrontEnd::exchange_packets(SimulatorCommand command, nloh
   }();
   const auto descriptor =
       std::make_shared<asio::posix::stream_descriptor>(context_, check_system_call(dup(connection.get()), "dup"));
+  connection = {};
+  const int socket = descriptor->native_handle();
   // The timer's handler also runs when the timer is destroyed, which is after this coroutine's last wait.
-  asio::steady_timer timer(context_, timeout);
-  timer.async_wait([descriptor](const boost::system::error_code& /*error*/) { descriptor->close(); });
-  if (open_socket != nullptr) *open_socket = connection.get();
+  asio::steady_timer timer(context_, deadline);
+  timer.async_wait([descriptor](const boost::system::error_code& /*error*/) {
+    if (descriptor->is_open()) descriptor->cancel();
+  });
+  if (open_socket != nullptr) *open_socket = socket;
   std::optional<std::string> packet;
   // A wait can complete spuriously.
-  while (!(packet = receive_control_packet(connection.get())) && descriptor->is_open()) {
+  while (!(packet = receive_control_packet(socket)) && std::chrono::steady_clock::now() < deadline) {
     boost::system::error_code cancellation;
     co_await descriptor->async_wait(asio::posix::descriptor_base::wait_read,
                                     asio::redirect_error(use_awaitable, cancellation));
   }
   if (open_socket != nullptr) *open_socket = -1;
-  if (options_.log_timeout && changes_faults(command) && packet.value_or("").empty()) {
+  descriptor->close();
+  if (options_.log_timeout && needs_confirmation && packet.value_or("").empty()) {
     throw UnconfirmedRequest(
-        "no majority of the hosts has confirmed the request in time; it can still take effect, which the next "
-        "successful GET /api/v1/faults shows");
+        std::string(
+            "no majority of the hosts has confirmed the request in time; it can still take effect, which the next "
+            "successful GET /api/v1/") +
+        (changes_faults(command) ? "faults" : "alarms") + " shows");
   }
   co_return std::move(packet).value_or("");
 }

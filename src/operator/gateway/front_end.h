@@ -23,10 +23,6 @@ template <typename Value>
 using Awaitable = boost::asio::awaitable<Value>;
 using WallTime = std::chrono::steady_clock::time_point;
 
-/// A request that waited longer, as in the socket of a paused gateway, is not injected: its client may have timed out
-/// and written a newer value through the other gateway.
-inline constexpr std::chrono::seconds kMaxRequestAge{1};
-
 /// A request that has timed out, and can still take effect.
 struct UnconfirmedRequest : std::runtime_error {
   using std::runtime_error::runtime_error;
@@ -58,6 +54,8 @@ struct SetpointSubmission {
   /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst, kRetry or kAbandoned.
   AttemptKind declared_kind = AttemptKind::kRetriable;
   Actor actor;
+  /// The request is beyond the limit of its port. It writes nothing, and only its id is recorded.
+  bool is_overloaded = false;
 };
 
 struct SetpointOutcome {
@@ -74,7 +72,7 @@ struct SetpointOutcome {
 /// set_step_time() and post_report(), which take no lock; everything else belongs to the event loop's thread.
 class FrontEnd {
  public:
-  FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options, GatewayStepTimes& step_times);
+  FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options, SharedGatewayState& shared_state);
 
   void set_step_time(TimeNs time_ns) { shared_step_time_ns_ = step_time_ns_ = time_ns; }
   /// Discards the report and returns false if the queue is full; the requests that it concerns then end as unknown.
@@ -105,7 +103,7 @@ class FrontEnd {
   /// Stores an attempt that another host has not answered, until this gateway's step has recorded its id.
   [[nodiscard]] Awaitable<void> store_lost_attempt(const SetpointSubmission& submission);
   [[nodiscard]] bool has_stored_attempt(const SetpointSubmission& submission) const {
-    return unrecorded_attempts_.find_attempt(submission.unit, submission.request_id).has_value();
+    return unrecorded_attempts_.may_have_attempt(submission.unit, submission.request_id);
   }
   /// Logs a report that has a "result", and waits a limited time for that to be durable.
   [[nodiscard]] Awaitable<void> log_result(nlohmann::json audit_report);
@@ -172,6 +170,9 @@ class FrontEnd {
   /// Has the gateway's step record a stored attempt, and then removes it. Returns whether that has succeeded.
   [[nodiscard]] Awaitable<bool> record_stored_attempt(UnrecordedAttempt attempt);
   [[nodiscard]] Awaitable<void> record_stored_attempts();
+  /// Records the elements of `attempts`, except for those of `failed_units`. Concurrent calls share both.
+  [[nodiscard]] Awaitable<void> record_listed_attempts(std::vector<UnrecordedAttempt>& attempts,
+                                                       std::set<UnitId>& failed_units);
   /// Ends the wait for the request's reply once this host has lost the majority, so that its client can use another.
   [[nodiscard]] Awaitable<void> watch_majority(std::weak_ptr<PendingRequest> request);
   /// The gateways can run on different workers, and so be apart by up to a segment.
@@ -213,6 +214,9 @@ class FrontEnd {
   nlohmann::json run_;
 };
 
+/// Waits until the gateway may open another connection to the simulator or to a gateway, which it must close before it
+/// destroys the result. These connections take at most an eighth of its descriptors.
+[[nodiscard]] Awaitable<std::shared_ptr<void>> reserve_outgoing_connection();
 [[nodiscard]] Awaitable<void> sleep_for(std::chrono::milliseconds duration);
 
 }  // namespace peerex

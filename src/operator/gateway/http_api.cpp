@@ -137,8 +137,11 @@ std::string parse_request_id(const json& value) {
 }
 
 SetpointSubmission parse_submission(UnitId unit, const json& body, const HttpCall& call) {
-  SetpointSubmission submission{
-      .unit = unit, .arrival_time = call.arrival_time, .returns_request_id = true, .actor = call.actor};
+  SetpointSubmission submission{.unit = unit,
+                                .arrival_time = call.arrival_time,
+                                .returns_request_id = true,
+                                .actor = call.actor,
+                                .is_overloaded = !call.connection.has_active_request};
   for (const auto& [key, value] : body.items()) {
     if (key == "value_pu") {
       // JSON encoders write null for NaN and the infinities.

@@ -70,6 +70,7 @@ Awaitable<ForwardingResult> forward_call(const HttpCall& call, http::verb method
       Clock::now() < next_connection_time)
     co_return result;
   const HttpRequest request = make_forwarded_request(call, method, endpoint, link->clock_offset_ns);
+  const std::shared_ptr<void> reservation = co_await reserve_outgoing_connection();
   if (link->epoch != epoch) co_return result;
 
   const auto stream = std::make_shared<boost::beast::tcp_stream>(co_await asio::this_coro::executor);
@@ -104,7 +105,7 @@ Awaitable<std::optional<HttpResponse>> forward_read(const HttpRoute& route, cons
 Awaitable<std::optional<HttpResponse>> forward_setpoint(const HttpCall& call, const SetpointSubmission& submission) {
   // Only this gateway can tell whether such an attempt has been superseded, and it must itself record an abandoned one.
   if (call.arrival_time < get_resume_time() || submission.declared_kind == AttemptKind::kAbandoned ||
-      call.front_end.has_stored_attempt(submission))
+      submission.is_overloaded || call.front_end.has_stored_attempt(submission))
     co_return std::nullopt;
   ForwardingResult result = co_await forward_call(call, http::verb::post, kWriteTimeout);
   if (!result.is_sent || result.response) co_return std::move(result.response);

@@ -110,13 +110,16 @@ HttpResponse make_error_response(HttpStatus status, std::string_view message) {
   return response;
 }
 
+bool is_setpoint_write(const HttpRequest& request) {
+  return request.method() == http::verb::post && request.target().ends_with("/setpoint");
+}
+
 HttpResponse make_busy_response(const HttpRequest& request) {
   nlohmann::json body{{"error", fmt::format("the gateway is serving {} other requests; this one changed nothing",
                                             kMaxActiveRequestCount)},
                       {"reason", get_name(ReplyReason::kOverloaded)}};
   // Another attempt with the same request_id can still take effect.
-  if (request.method() == http::verb::post && request.target().ends_with("/setpoint"))
-    body["result"] = get_name(SetpointResult::kUnknown);
+  if (is_setpoint_write(request)) body["result"] = get_name(SetpointResult::kUnknown);
   return make_json_response(body, HttpStatus::service_unavailable);
 }
 
@@ -174,8 +177,12 @@ Awaitable<HttpResponse> handle_request(FrontEnd& front_end, ClientConnection& co
                                        WallTime arrival_time, http::fields& headers, BodySource& body_source) {
   try {
     check_origin(front_end.get_options(), request, headers);
-    if (!connection.admit_request()) co_return make_busy_response(request);
-    co_return co_await dispatch_request(front_end, connection, request, arrival_time, headers, body_source);
+    const bool is_admitted = connection.admit_request();
+    if (!is_admitted && !is_setpoint_write(request)) co_return make_busy_response(request);
+    // Beyond the limit this only records the id, so that its retry cannot replace a newer setpoint.
+    HttpResponse response =
+        co_await dispatch_request(front_end, connection, request, arrival_time, headers, body_source);
+    co_return is_admitted ? std::move(response) : make_busy_response(request);
   } catch (const HttpError& error) {
     co_return make_error_response(error.status, error.what());
   } catch (const InputError& error) {

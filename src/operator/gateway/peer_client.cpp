@@ -27,6 +27,7 @@ Awaitable<void> report_abandoned_attempt(const FrontEndOptions& options, int pee
   request.keep_alive(false);
   request.prepare_payload();
 
+  const std::shared_ptr<void> reservation = co_await reserve_outgoing_connection();
   boost::beast::tcp_stream stream(co_await asio::this_coro::executor);
   boost::beast::flat_buffer buffer;
   http::response<http::string_body> response;

@@ -7,7 +7,6 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "core/diagnostic.h"
-#include "core/resource_limits.h"
 
 namespace peerex {
 namespace {
@@ -62,7 +61,7 @@ bool is_abandoned(const std::shared_ptr<ClientConnection>& connection) {
 }
 
 Awaitable<void> wait_for_free_connection(ClientConnection::List& connections) {
-  while (connections.size() >= kMaxConnectionCount) {
+  while (connections.size() >= get_max_connection_count()) {
     const auto oldest = std::ranges::min_element(connections, {}, &ClientConnection::idle_since);
     boost::system::error_code error;
     if ((*oldest)->idle_since <= std::chrono::steady_clock::now() - kMinIdleTime &&
@@ -97,7 +96,6 @@ bool ClientConnection::is_shut_down() {
 Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request) {
   const tcp::endpoint endpoint(asio::ip::make_address(front_end.get_options().endpoints.address), port);
   tcp::acceptor acceptor = co_await open_acceptor(endpoint);
-  raise_open_file_limit();
   ClientConnection::List connections;
   front_end.spawn_task(sample_arrivals(connections));
   while (true) {

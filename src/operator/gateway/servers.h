@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/tcp_stream.hpp>
 
+#include "core/resource_limits.h"
 #include "operator/gateway/arrival_clock.h"
 #include "operator/gateway/front_end.h"
 
@@ -14,6 +15,10 @@ void start_iec104_server(FrontEnd& front_end, int port);
 /// These limits apply to each port.
 inline constexpr std::size_t kMaxActiveRequestCount = 256;
 inline constexpr std::size_t kMaxConnectionCount = 512;
+/// The three ports leave a quarter of the descriptors for the gateway's own connections and files.
+[[nodiscard]] inline std::size_t get_max_connection_count() {
+  return std::min(kMaxConnectionCount, get_open_file_limit() / 4);
+}
 
 struct ClientConnection {
   using List = std::vector<std::shared_ptr<ClientConnection>>;
@@ -33,7 +38,7 @@ struct ClientConnection {
   /// kMaxActiveRequestCount, a queued request whose client has shut down its connection gives way.
   [[nodiscard]] bool admit_request();
   /// Returns whether new clients must wait for a connection to end.
-  [[nodiscard]] bool is_port_full() const { return port_connections.size() >= kMaxConnectionCount; }
+  [[nodiscard]] bool is_port_full() const { return port_connections.size() >= get_max_connection_count(); }
   /// Also true for a client that has only shut down its sending side, which TCP does not distinguish.
   [[nodiscard]] bool is_shut_down();
 };
@@ -41,7 +46,7 @@ struct ClientConnection {
 /// Serves one request of a connection, and returns whether the connection stays open. An exception closes it.
 using RequestServer = std::function<Awaitable<bool>(FrontEnd&, ClientConnection&, std::string& receive_buffer)>;
 
-/// Listens on `port`, and calls `serve_request` repeatedly for each connection. At kMaxConnectionCount, a new client
+/// Listens on `port`, and calls `serve_request` repeatedly for each connection. At the port's limit, a new client
 /// waits in the listen queue until a connection ends, or has been idle for so long that it is closed.
 [[nodiscard]] Awaitable<void> accept_connections(FrontEnd& front_end, int port, RequestServer serve_request);
 

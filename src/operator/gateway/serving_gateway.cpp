@@ -25,8 +25,8 @@ void reset_thread_scheduling() {
 
 class ServingGateway final : public Node {
  public:
-  ServingGateway(const BootContext& context, const FrontEndOptions& options, GatewayStepTimes& step_times)
-      : gateway_(context), front_end_(context.plant, context.node, options, step_times) {
+  ServingGateway(const BootContext& context, const FrontEndOptions& options, SharedGatewayState& shared_state)
+      : gateway_(context), front_end_(context.plant, context.node, options, shared_state) {
     const int index = context.plant.layout.get_role_index(context.node);
     start_http_server(front_end_, options.endpoints.http_port + index);
     start_modbus_server(front_end_, options.endpoints.modbus_port + index);
@@ -94,8 +94,8 @@ class ServingGateway final : public Node {
 }  // namespace
 
 std::unique_ptr<Node> create_serving_gateway(const BootContext& context, const FrontEndOptions& options,
-                                             GatewayStepTimes& step_times) {
-  return std::make_unique<ServingGateway>(context, options, step_times);
+                                             SharedGatewayState& shared_state) {
+  return std::make_unique<ServingGateway>(context, options, shared_state);
 }
 
 }  // namespace peerex

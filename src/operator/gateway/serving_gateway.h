@@ -41,12 +41,20 @@ struct FrontEndOptions {
   }
 };
 
-/// By gateway index, the time of its newest step. It is in memory that the gateways of one run share.
+/// By gateway index, the time of its newest step.
 using GatewayStepTimes = std::array<std::atomic<TimeNs>, kMaxGatewayCount>;
+/// By gateway index, how often it has written its file of UnrecordedAttempts.
+using AttemptWriteCounts = std::array<std::atomic<std::uint64_t>, kMaxGatewayCount>;
+
+/// It is in memory that the gateways of one run share.
+struct SharedGatewayState {
+  GatewayStepTimes step_times;
+  AttemptWriteCounts attempt_write_counts;
+};
 
 /// Returns a gateway that also serves HTTP, Modbus TCP and IEC 60870-5-104, on a thread of its process. Its steps
 /// produce exactly what a plain gateway's do, and never wait for that thread. The references outlive the node.
 [[nodiscard]] std::unique_ptr<Node> create_serving_gateway(const BootContext& context, const FrontEndOptions& options,
-                                                           GatewayStepTimes& step_times);
+                                                           SharedGatewayState& shared_state);
 
 }  // namespace peerex

@@ -65,7 +65,7 @@ nlohmann::json receive_simulator_reply(int connection) {
 }
 
 nlohmann::json parse_simulator_reply(std::string_view packet) {
-  if (packet.empty()) throw std::runtime_error("the simulator did not reply");
+  if (packet.empty()) throw std::runtime_error("the simulator did not reply, so a change may or may not take effect");
   nlohmann::json reply = nlohmann::json::parse(packet);
   if (reply.contains("is_unavailable")) throw std::runtime_error(reply["error"].get<std::string>());
   if (reply.contains("error")) throw InputError("{}", reply["error"].get<std::string>());
@@ -73,10 +73,7 @@ nlohmann::json parse_simulator_reply(std::string_view packet) {
 }
 
 void synchronize_host(const PlantDirectory& directory) {
-  const auto expiry_time = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kSynchronize,
-                                                 {{"expiry_time", expiry_time.time_since_epoch().count()}})
-                              .get());
+  receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kSynchronize).get());
 }
 
 bool send_control_packet(int connection, std::string_view packet) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -44,6 +45,10 @@ constexpr auto get_enum_names(SimulatorCommand) {
 
 inline constexpr int kControlProtocolVersion = 1;
 inline constexpr std::size_t kMaxControlPacketBytes = 196'608;
+
+/// A setpoint request that waited longer, as in the socket of a paused gateway, is not injected: its client may have
+/// timed out and written a newer value through the other gateway.
+inline constexpr std::chrono::seconds kMaxRequestAge{1};
 
 /// After the reply to kEcho, each packet holds frames: this header, and then `size` bytes of payload.
 struct EchoFrameHeader {
@@ -93,9 +98,15 @@ bool send_control_packet(int connection, std::string_view packet);
   return format_json({{"error", message}, {"is_unavailable", true}});
 }
 
-/// Returns whether `command` injects or ends faults. A gateway gives such a request an "expiry_time".
+/// Returns whether `command` injects or ends faults.
 [[nodiscard]] constexpr bool changes_faults(SimulatorCommand command) {
   return command == SimulatorCommand::kFault || command == SimulatorCommand::kClear;
+}
+
+/// Returns whether a request changes the plant, and has no id that makes its repetition safe. After its sender has
+/// given up, at its "expiry_time", it takes effect before any later request or not at all.
+[[nodiscard]] inline bool is_unrepeatable(SimulatorCommand command, const nlohmann::json& request) {
+  return changes_faults(command) || command == SimulatorCommand::kChangeUser || request.contains("acknowledgements");
 }
 
 [[nodiscard]] constexpr bool is_host_command(SimulatorCommand command) {

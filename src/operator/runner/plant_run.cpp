@@ -220,10 +220,10 @@ void set_running_plant_options(const FrontEndOptions& front_end, const TimingCon
   // An outside request waits for the next callback, and then for its gateway's step at the start of a cycle.
   options.simulation.callback_lead_ns = from_us(timing.clock_error_us);
   options.simulation.callback_interval_cycles = 1;
-  const auto memory = std::make_shared<SharedMemory>(sizeof(GatewayStepTimes));
+  const auto memory = std::make_shared<SharedMemory>(sizeof(SharedGatewayState));
   options.create_node = [&front_end, memory](const BootContext& context) {
     return front_end.serves_node(context.plant.layout, context.node)
-               ? create_serving_gateway(context, front_end, *memory->get_pointer<GatewayStepTimes>())
+               ? create_serving_gateway(context, front_end, *memory->get_pointer<SharedGatewayState>())
                : create_node(context);
   };
 }

@@ -3,6 +3,8 @@
 #include <chrono>
 #include <nlohmann/json.hpp>
 
+#include "operator/plant/control_socket.h"
+
 namespace peerex {
 namespace {
 
@@ -22,20 +24,43 @@ std::optional<UnitId> find_written_unit(const json& request) {
   return request["unit"].get<UnitId>();
 }
 
+TimeNs get_time_ns(std::chrono::nanoseconds delay = {}) {
+  return (std::chrono::steady_clock::now() + delay).time_since_epoch().count();
+}
+
 }  // namespace
 
+RequestExpiry RequestExpiry::assume_recent_writes() {
+  RequestExpiry expiry;
+  expiry.unknown_write_expiry_ns_ = get_time_ns(kMaxRequestAge);
+  return expiry;
+}
+
+bool RequestExpiry::is_write(const json& request) { return find_written_unit(request) && find_expiry_ns(request); }
+
+void RequestExpiry::raise_newest_expiry(UnitId unit, TimeNs expiry_ns) {
+  newest_write_expiries_ns_[unit] = std::max(newest_write_expiries_ns_[unit], expiry_ns);
+}
+
 void RequestExpiry::record_write(const json& request) {
-  const std::optional<UnitId> unit = find_written_unit(request);
-  const std::optional<TimeNs> expiry_ns = find_expiry_ns(request);
-  if (unit && expiry_ns) newest_write_expiries_ns_[*unit] = std::max(newest_write_expiries_ns_[*unit], *expiry_ns);
+  if (is_write(request)) raise_newest_expiry(*find_written_unit(request), *find_expiry_ns(request));
+}
+
+void RequestExpiry::record_executed_write(const json& request) {
+  if (is_write(request) && !request.value("is_expired", false))
+    raise_newest_expiry(*find_written_unit(request), get_time_ns(kMaxRequestAge));
+}
+
+bool RequestExpiry::is_superseded(const json& request) const {
+  if (!is_write(request)) return false;
+  const TimeNs newest_ns =
+      std::max(newest_write_expiries_ns_.at(*find_written_unit(request)), unknown_write_expiry_ns_);
+  return newest_ns - kMinClientTimeoutNs > *find_expiry_ns(request);
 }
 
 void RequestExpiry::mark_request(json& request) const {
-  const std::optional<TimeNs> expiry_ns = find_expiry_ns(request);
-  if (!expiry_ns) return;
-  const std::optional<UnitId> unit = find_written_unit(request);
-  const bool is_superseded = unit && newest_write_expiries_ns_.at(*unit) - kMinClientTimeoutNs > *expiry_ns;
-  request["is_expired"] = is_superseded || std::chrono::steady_clock::now().time_since_epoch().count() > *expiry_ns;
+  if (const std::optional<TimeNs> expiry_ns = find_expiry_ns(request))
+    request["is_expired"] = get_time_ns() > *expiry_ns || is_superseded(request);
 }
 
 }  // namespace peerex

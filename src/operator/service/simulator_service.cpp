@@ -133,6 +133,7 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
       add_audit_report(request, socket);
       return {};
     case SimulatorCommand::kChangeUser:
+      if (request.value("is_expired", false)) throw RequestExpired();
       audit_.change_user(request);
       audit_.send_reply(std::move(socket), "{}", "the change is not durable, and may or may not take effect: ");
       return {};

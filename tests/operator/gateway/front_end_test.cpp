@@ -14,7 +14,7 @@ class FrontEndRead : public testing::Test {
  protected:
   /// Runs a read of gateway2 up to its first wait.
   void start_read(TimeNs own_time_ns, TimeNs other_time_ns) {
-    step_times_[0] = other_time_ns;
+    shared_state_.step_times[0] = other_time_ns;
     front_end_.set_step_time(own_time_ns);
     front_end_.spawn_task(read_time());
     front_end_.run_ready_tasks();
@@ -27,11 +27,11 @@ class FrontEndRead : public testing::Test {
 
   TemporaryDirectory directory_;
   PlantConfig plant_ = parse_scenario("plant.unit_count = 1").plant;
-  GatewayStepTimes step_times_{};
+  SharedGatewayState shared_state_{};
   FrontEnd front_end_{plant_,
                       plant_.layout.get_node(NodeRole::kGateway, kNoUnit, 1),
                       {PlantDirectory(directory_.get_path())},
-                      step_times_};
+                      shared_state_};
   std::optional<TimeNs> time_ns_;
 };
 
