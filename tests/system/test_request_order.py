@@ -1,0 +1,126 @@
+"""A request whose client has given up never undoes a later one, wherever it has waited."""
+
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from distributed_clients import advance_plant, connect_clients, wait_for_redundancy
+from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, prepare_hosts
+from program import PROGRAM, run_peerex, wait_until
+from running_plant import SMALL_PLANT, start_plant
+
+SETPOINT_PATH = "units/u01/setpoint"
+OLD_REQUEST = {"value_pu": 1.03, "request_id": "old"}
+# Between the 250 ms after which a later write supersedes an earlier one, and the 1 s after which that expires.
+CLIENT_TIMEOUT_S = 0.4
+MAX_ACTIVE_REQUEST_COUNT = 256
+
+
+def begin_read(stack, host):
+    """Sends what a gateway of `host` sends to the simulator before it shows the status."""
+    connection = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+    connection.settimeout(TIMEOUT_S)
+    connection.connect(f"{host}/operator/control.socket")
+    connection.send(json.dumps({"version": 1, "command": "synchronize"}).encode())
+
+
+def write_modbus(stack, address, port, value_pu):
+    connection = stack.enter_context(socket.create_connection((address, port), TIMEOUT_S))
+    connection.sendall(struct.pack(">HHHBBHHBf", 2, 0, 11, 1, 16, 0, 2, 4, value_pu))
+    return connection
+
+
+def is_acknowledged(modbus_connection):
+    return modbus_connection.makefile("rb").read(8)[7] == 16
+
+
+@pytest.mark.parametrize("has_waiting_read", [True, False])
+def test_write_that_waits_for_the_log_is_superseded_by_a_later_one(has_waiting_read):
+    def write_twice():
+        """Returns whether the second write was acknowledged, which a loaded machine can prevent."""
+        executor = wait_for_redundancy(hosts)["run"]["simulator_host"]
+        address = hosts.addresses[executor]
+        followers = set(hosts.addresses) - {executor}
+        with ExitStack() as stack:
+            for name in followers:
+                hosts.freeze_host(name)
+            if has_waiting_read:
+                begin_read(stack, executor)
+            old_write = write_modbus(stack, address, hosts.modbus_port + 1, 1.03)
+            time.sleep(CLIENT_TIMEOUT_S)
+            new_write = write_modbus(stack, address, hosts.modbus_port, 0.99)
+            time.sleep(0.2)
+            for name in followers:
+                hosts.signal_host(name, signal.SIGCONT)
+            is_acknowledged(old_write)
+            return is_acknowledged(new_write)
+
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.failure_timeout_ms = 10_000
+        hosts.start_hosts(*"abc")
+        for _ in range(3):
+            wait_until(write_twice, TIMEOUT_S)
+            advance_plant(hosts, 100)
+            assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
+
+
+@pytest.mark.parametrize("command", [("user", "remove", "ann"), ("user", "add", "bob"), ("fault", "crash", "u01.c1")],
+                         ids=lambda command: command[1])
+def test_command_that_failed_on_a_cut_off_host_does_not_take_effect_after_the_repair(command):
+    with prepare_hosts(SHARES_WITHOUT_RACKS) as hosts:
+        hosts.start_hosts(*"abc")
+        executor = wait_for_redundancy(hosts)["run"]["simulator_host"]
+        follower = "c" if executor != "c" else "b"
+        wait_until(lambda: subprocess.run([PROGRAM, "user", "add", "ann", "--directory", executor]).returncode != 3)
+        hosts.proxy.isolated_hosts = {follower}
+        run_peerex(*command, "--directory", follower, expected_status=3, timeout_s=TIMEOUT_S)
+        hosts.proxy.isolated_hosts = set()
+        wait_for_redundancy(hosts)
+        # A host's requests keep their order, so this read follows the command.
+        users = wait_until(lambda: subprocess.run([PROGRAM, "user", "list", "--directory", follower],
+                                                  capture_output=True, text=True).stdout, TIMEOUT_S)
+        assert "ann" in users and "bob" not in users
+        assert connect_clients(hosts).wait_for_document("faults")["faults"] == []
+
+
+@pytest.mark.parametrize("retry_gateway_index", [0, 1])
+def test_retry_of_a_request_beyond_the_limit_of_its_port_replaces_no_newer_setpoint(retry_gateway_index):
+    with start_plant(*SMALL_PLANT) as plant, ExitStack() as stack:
+        def send_bytes(request):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", plant.http_port), TIMEOUT_S))
+            connection.sendall(request)
+            return connection
+
+        # The simulator's stop keeps these reads in progress.
+        os.kill(plant.process_id, signal.SIGSTOP)
+        readers = [send_bytes(f"GET /api/v1/{SETPOINT_PATH} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+                   for _ in range(MAX_ACTIVE_REQUEST_COUNT)]
+        status, reply = plant.send_request(SETPOINT_PATH, OLD_REQUEST)
+        os.kill(plant.process_id, signal.SIGCONT)
+        assert (status, reply["result"], reply["reason"]) == (503, "unknown", "overloaded")
+        for reader in readers:
+            reader.recv(1)
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 0.99}, 1)[0] == 200, TIMEOUT_S)
+        assert plant.send_request(SETPOINT_PATH, OLD_REQUEST, retry_gateway_index)[0] == 504
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 0.99
+
+
+def test_attempt_that_one_gateway_has_stored_is_known_to_the_other_after_a_restart():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("down")
+    # The gateway records this many attempts for seconds. The retries are at both ends of its list.
+    attempts = [{"unit": 0, "mode": 0, "value_pu": 1.03, "request_id": f"old-{index:04}", "known_version": 0}
+                for index in range(4096)]
+    Path("plant/operator/gateway1_attempts.json").write_text(json.dumps(attempts))
+    with start_plant() as plant:
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 0.99}, 1)[0] == 200, TIMEOUT_S)
+        for request_id in ("old-0000", "old-4095"):
+            assert plant.send_request(SETPOINT_PATH, {"value_pu": 1.03, "request_id": request_id}, 1)[0] == 504
+        assert plant.fetch_json(SETPOINT_PATH, 1)["value_pu"] == 0.99
