@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <tuple>
 
 #include "core/error.h"
 #include "core/file_replacement.h"
@@ -50,9 +51,33 @@ std::string read_file(const std::filesystem::path& path) {
   return content;
 }
 
+bool is_present(const std::filesystem::path& path) {
+  if (exists(path)) return true;
+  std::filesystem::path ancestor = path;
+  while (ancestor.has_relative_path() && !exists(symlink_status(ancestor))) ancestor = ancestor.parent_path();
+  if (ancestor.empty() || exists(ancestor)) return false;
+  throw std::filesystem::filesystem_error("the target of a symbolic link is missing", ancestor, read_symlink(ancestor),
+                                          std::make_error_code(std::errc::no_such_file_or_directory));
+}
+
 std::optional<std::string> try_read_file(const std::filesystem::path& path) try {
   return read_file(path);
-} catch (const std::system_error&) {
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENOENT && error.code().value() != ENOTDIR) throw;
+  // The file may have been created since, which does not change the result.
+  std::ignore = is_present(path);
+  return std::nullopt;
+}
+
+bool is_medium_error(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == EIO || code == EACCES || code == EBADMSG || code == EUCLEAN;
+}
+
+std::optional<std::string> try_read_redundant_file(const std::filesystem::path& path) try {
+  return try_read_file(path);
+} catch (const std::system_error& error) {
+  if (!is_medium_error(error)) throw;
   return std::nullopt;
 }
 

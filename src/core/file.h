@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <utility>
 
 #include "core/bytes.h"
@@ -36,8 +37,15 @@ void write_all(const FileDescriptor& file, ByteView bytes);
 /// Writes all of `bytes` at `offset`. `operation` begins the message of an error.
 void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes, std::string_view operation = "write");
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
-/// Returns nullopt for any error.
+/// Like exists(), but throws if `path` is or lies below a dangling symbolic link, as to a volume that is not mounted.
+[[nodiscard]] bool is_present(const std::filesystem::path& path);
+/// Returns nullopt if is_present(path) is false. Any other error throws.
 [[nodiscard]] std::optional<std::string> try_read_file(const std::filesystem::path& path);
+/// Returns whether the medium or the permissions make a file unreadable. A limit such as EMFILE says nothing about it.
+[[nodiscard]] bool is_medium_error(const std::system_error& error);
+/// Like try_read_file(), but also returns nullopt after a medium error. Only for a node's file, which has replicas, and
+/// whose node reports the error.
+[[nodiscard]] std::optional<std::string> try_read_redundant_file(const std::filesystem::path& path);
 /// Writes a temporary file, syncs it and renames it, so that readers see the old or the new content in full.
 /// A power loss can restore the old content.
 void replace_file(const std::filesystem::path& path, std::string_view content, unsigned mode = 0666);

@@ -1,14 +1,12 @@
 #include "storage/unreadable_files.h"
 
 #include "core/diagnostic.h"
+#include "core/file.h"
 
 namespace peerex {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Excludes the limits of the process, such as EMFILE, which say nothing about the file.
-bool is_file_error(int code) { return code == EIO || code == EACCES || code == EBADMSG || code == EUCLEAN; }
 
 /// Returns a description of the result.
 std::string quarantine_path(const fs::path& run_directory, const fs::path& path) try {
@@ -30,7 +28,7 @@ bool read_or_quarantine(const fs::path& run_directory, const fs::path& path, con
   read();
   return true;
 } catch (const std::system_error& error) {
-  if (!is_file_error(error.code().value())) throw;
+  if (!is_medium_error(error)) throw;
   print_diagnostic("cannot read {}: {}; its node starts without it, and {}\n", path.string(), error.code().message(),
                    quarantine_path(run_directory, path));
   return false;

@@ -1,10 +1,10 @@
 #include "operator/runner/cycle_marker.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
 
 #include <charconv>
-#include <fstream>
 #include <map>
 
 #include "nodes/archive/catalog.h"
@@ -14,8 +14,9 @@
 namespace peerex {
 namespace {
 
-/// Returns the files in `directory` for which get_cycle_text(path) is a number.
-std::map<Cycle, std::filesystem::path> list_files_by_cycle(const std::filesystem::path& directory,
+/// Returns the files in `directory` for which get_cycle_text(path) is a number. With `is_redundant`, a medium error
+/// only ends the list.
+std::map<Cycle, std::filesystem::path> list_files_by_cycle(const std::filesystem::path& directory, bool is_redundant,
                                                            auto get_cycle_text) {
   std::map<Cycle, std::filesystem::path> files;
   std::error_code error;
@@ -25,11 +26,14 @@ std::map<Cycle, std::filesystem::path> list_files_by_cycle(const std::filesystem
     const auto result = std::from_chars(text.data(), text.data() + text.size(), cycle);
     if (result.ec == std::errc() && *result.ptr == '\0') files[cycle] = *entry;
   }
+  if (error && error != std::errc::no_such_file_or_directory && error != std::errc::not_a_directory &&
+      !(is_redundant && is_medium_error(std::system_error(error))))
+    throw std::filesystem::filesystem_error("cannot list the directory", directory, error);
   return files;
 }
 
 std::map<Cycle, std::filesystem::path> list_markers(const PlantDirectory& directory) {
-  return list_files_by_cycle(directory.get_state_directory(), [](const std::filesystem::path& path) {
+  return list_files_by_cycle(directory.get_state_directory(), false, [](const std::filesystem::path& path) {
     const std::string name = path.filename();
     return name.starts_with(kCycleMarkerPrefix) ? name.substr(kCycleMarkerPrefix.size()) : "";
   });
@@ -37,7 +41,7 @@ std::map<Cycle, std::filesystem::path> list_markers(const PlantDirectory& direct
 
 Cycle find_last_indexed_cycle(const std::filesystem::path& index_path, const Layout& layout) {
   Cycle cycle = 0;
-  for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout))
+  for (const CatalogEntry& entry : decode_entries(try_read_redundant_file(index_path).value_or(""), layout))
     cycle = std::max(cycle, entry.key.trigger_cycle);
   return cycle;
 }
@@ -46,7 +50,7 @@ Cycle find_last_indexed_cycle(const std::filesystem::path& index_path, const Lay
 Cycle find_last_trigger_cycle(const std::filesystem::path& node_directory, const Layout& layout) {
   Cycle cycle = find_last_indexed_cycle(node_directory / kIndexPath, layout);
   for (const char* name : {"records", "partial"}) {
-    const auto files = list_files_by_cycle(node_directory / name, [](const std::filesystem::path& path) {
+    const auto files = list_files_by_cycle(node_directory / name, true, [](const std::filesystem::path& path) {
       const std::string stem = path.stem();
       // Other files, such as an operator's notes with a date in their name, must not move the calendar.
       const bool is_record = fnmatch("u[0-9]*_s[0-9]*_*", stem.c_str(), 0) == 0 && std::ranges::count(stem, '_') == 2;
@@ -55,7 +59,7 @@ Cycle find_last_trigger_cycle(const std::filesystem::path& node_directory, const
     if (!files.empty()) cycle = std::max(cycle, files.rbegin()->first);
   }
   for (std::size_t slot_index = 0; slot_index < kCaptureSlotCount; ++slot_index) {
-    const std::string content = try_read_file(node_directory / get_spool_name(slot_index)).value_or("");
+    const std::string content = try_read_redundant_file(node_directory / get_spool_name(slot_index)).value_or("");
     if (const auto spool = decode_spool(std::as_bytes(std::span(content))))
       cycle = std::max(cycle, spool->info.trigger_cycle);
   }
@@ -73,12 +77,15 @@ Cycle read_marked_cycle_limit(const PlantDirectory& directory, const PlantConfig
   return cycle == 0 ? 0 : cycle + get_trigger_holdoff_cycles(plant);
 }
 
-void mark_cycle_limit(const PlantDirectory& directory, Cycle cycle_limit) {
-  if (!std::ofstream(directory.get_state_directory() / fmt::format("{}{}", kCycleMarkerPrefix, cycle_limit))) return;
-  std::error_code error;
+void mark_cycle_limit(const PlantDirectory& directory, Cycle cycle_limit) try {
+  std::ignore = open_file(directory.get_state_directory() / fmt::format("{}{}", kCycleMarkerPrefix, cycle_limit),
+                          O_WRONLY | O_CREAT);
   for (const auto& [cycle, path] : list_markers(directory)) {
-    if (cycle != cycle_limit) remove(path, error);
+    if (cycle != cycle_limit) remove(path);
   }
+} catch (const std::system_error&) {
+  // plant.json or the replicated log has the limit too, and the plant must start on a full disk.
+  return;
 }
 
 }  // namespace peerex

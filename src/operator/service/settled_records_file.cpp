@@ -1,7 +1,5 @@
 #include "operator/service/settled_records_file.h"
 
-#include <fstream>
-
 #include "core/file.h"
 
 namespace peerex {
@@ -36,8 +34,9 @@ SettledEntry encode_revision(Cycle revision) { return encode_record({{.trigger_c
 }  // namespace
 
 Cycle read_settled_revision(const std::filesystem::path& path) {
-  SettledEntry entry;
-  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(&entry), sizeof entry);
+  const std::string content = try_read_file(path).value_or("");
+  if (content.size() < sizeof(SettledEntry)) return 0;
+  const auto entry = load_value<SettledEntry>(std::as_bytes(std::span(content)).data());
   return entry == encode_revision(entry.trigger_cycle) ? entry.trigger_cycle : 0;
 }
 

@@ -72,7 +72,8 @@ UnarchivedIndex::NewestCycles UnarchivedIndex::load_archive_index(const PlantDir
   const NodeId archive = layout_.get_node(NodeRole::kArchive, kNoUnit, archive_index);
   const std::filesystem::path path = directory.get_node_directory(layout_, archive);
   NewestCycles newest_cycles;
-  for (const CatalogEntry& entry : decode_entries(try_read_file(path / kIndexPath).value_or(""), widest_layout_)) {
+  for (const CatalogEntry& entry :
+       decode_entries(try_read_redundant_file(path / kIndexPath).value_or(""), widest_layout_)) {
     const Record record = get_record(entry.key);
     update_newest_cycle(indexed_cycles, record.second, record.first);
     if (entry.stage == RecordStage::kTriggered && is_valid(entry.key, layout_)) continue;

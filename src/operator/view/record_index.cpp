@@ -79,10 +79,16 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
           {is_valid(entry.key, layout) && name_suffix_.empty() ? entry : end_entry_of_removed_sensor(entry),
            archive_index});
   };
-  for (int index = 0; index < layout.archive_count; ++index) {
+  for (int index = 0, error_count = 0; index < layout.archive_count; ++index) {
     archive_directories_.push_back(
         directory.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index)));
-    add_copies(archive_directories_.back() / kIndexPath, index);
+    try {
+      add_copies(archive_directories_.back() / kIndexPath, index);
+    } catch (const std::system_error& error) {
+      // The other archive answers for one whose disk has failed.
+      const bool has_disk_failed = is_medium_error(error) || error.code().value() == ENOENT;
+      if (!has_disk_failed || ++error_count == layout.archive_count) throw;
+    }
   }
   add_copies(directory.get_unarchived_index_path(), -1);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {
@@ -175,6 +181,7 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
   for (const RecordIndex& run : ended_runs_) {
     if (record_name.native().ends_with(run.name_suffix_)) return run.read_record_file(file_name, has_timed_out);
   }
+  std::exception_ptr read_error;
   for (const auto& [entry, archive_index] : copies_) {
     const std::filesystem::path relative_path = get_relative_path(entry.key);
     if (entry.stage != RecordStage::kComplete || archive_index < 0 ||
@@ -183,10 +190,17 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
     const std::string path = archive_directories_[archive_index] / relative_path;
     std::packaged_task<ReadResult()> read(std::bind_front(
         read_verified_file, entry, path, from_us(plant_.timing.cycle_us), file_name.extension() == ".cfg"));
-    std::optional<ReadResult> result = read_with_timeout(path, std::move(read));
+    std::optional<ReadResult> result;
+    try {
+      result = read_with_timeout(path, std::move(read));
+    } catch (const std::system_error&) {
+      read_error = std::current_exception();
+      continue;
+    }
     if (result && *result) return std::move(*result);
     if (!result && has_timed_out != nullptr) *has_timed_out = true;
   }
+  if (read_error) std::rethrow_exception(read_error);
   return std::nullopt;
 }
 

@@ -20,6 +20,7 @@ class RecordIndex {
 
   /// Returns the file NAME.cfg or NAME.dat of a complete record, from an archive whose data matches its checksum. The
   /// .cfg is generated from the index entry. Skips a copy whose read hangs, and then sets `*has_timed_out`.
+  /// Throws std::system_error if a copy cannot be read and no other is intact.
   [[nodiscard]] std::optional<std::string> read_record_file(const std::filesystem::path& file_name,
                                                             bool* has_timed_out = nullptr) const;
 

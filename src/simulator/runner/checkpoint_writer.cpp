@@ -25,9 +25,11 @@ std::set<std::string> list_names(const std::vector<SegmentInfo>& segments) {
 
 void write_inputs(const RunOptions& options) {
   create_directories(get_checkpoint_directory(options.output_directory));
+  // A snapshot or a replicated checkpoint can have a hard link to the old file, so that must not change.
+  const fs::path path = get_run_inputs_path(options.output_directory);
+  if (exists(path)) return replace_file(path, options.checkpoints.inputs);
   // A short run has no checkpoint, and need not wait for a sync.
-  write_all(open_file(get_run_inputs_path(options.output_directory), O_WRONLY | O_CREAT | O_TRUNC),
-            std::as_bytes(std::span(options.checkpoints.inputs)));
+  write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL), std::as_bytes(std::span(options.checkpoints.inputs)));
 }
 
 }  // namespace

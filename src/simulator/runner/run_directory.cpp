@@ -37,7 +37,7 @@ bool is_written_by_run(const fs::path& path) {
   static const std::map<std::string, std::regex, std::less<>> kNamePatterns{
       {"history", std::regex(R"((main-\d+\.segment(\.index)?|events-\d+\.toml|findings\.cbor|overview\.bin)(\.tmp)?|)"
                              R"(manifest\.json|manifest\.xxh128|details\.json|unfinished)")},
-      {"checkpoints", std::regex(R"(\d+\.(checkpoint|exchanges)(\.tmp)?|contents|inputs\.toml)")},
+      {"checkpoints", std::regex(R"(\d+\.(checkpoint|exchanges)(\.tmp)?|contents|inputs\.toml(\.tmp)?)")},
       {"contents", std::regex(R"([0-9a-f]{32}(\.tmp)?)")},
       {"captures", std::regex(R"((u\d+\.[csb]\d+|gateway\d+|archive\d+)-[ab]\.pcap|[ab]\.[\w.-]+-up\.pcap)")},
       {"nodes", std::regex(R"(run_id|u\d+\.[csb]\d+|gateway\d+|archive\d+)")},
