@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "core/directory_change.h"
 #include "core/error.h"
 #include "core/file_lock.h"
 #include "operator/plant/token.h"
@@ -90,6 +91,7 @@ FileDescriptor PlantDirectory::acquire_lock() const try {
   FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
   if (!try_lock_file(lock, LockMode::kExclusive, kLockTimeout))
     throw InputError("a plant is already running in {}; `peerex down` stops it", path_.string());
+  complete_directory_change(path_);
   return lock;
 } catch (const std::system_error& error) {
   throw InputError("cannot use directory {}: {}", path_.string(), error.what());

@@ -71,7 +71,8 @@ class PlantDirectory {
   [[nodiscard]] PlantDirectory get_next_ended_run() const;
 
   /// Creates the directory and marks the plant as running until every process has closed the returned descriptor.
-  /// Throws InputError if a plant runs there, or if the directory holds the results of `peerex run`.
+  /// Completes an interrupted DirectoryChange. Throws InputError if a plant runs there, or if the directory holds the
+  /// results of `peerex run`.
   [[nodiscard]] FileDescriptor acquire_lock() const;
   /// Waits up to `exit_timeout` for the plant's processes to exit.
   [[nodiscard]] bool is_running(std::chrono::milliseconds exit_timeout = {}) const;
