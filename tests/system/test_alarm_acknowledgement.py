@@ -82,6 +82,20 @@ def test_gateway_that_was_down_agrees_and_marks_no_acknowledged_alarm_again():
         assert plant.fetch_json("alarms")["unacknowledged"][0]["earlier_run"]
 
 
+def test_new_alarm_is_marked_although_a_short_restart_has_ended_the_acknowledged_one():
+    def is_active():
+        return any(alarm["alarm"] == "deadline_missed" for alarm in plant.fetch_json("alarms")["active"])
+
+    with start_plant(*SMALL_PLANT) as plant:
+        for node in ("u01.c1", "u01.c2"):
+            start_ms = plant.inject_fault("clock_error", node, "offset_us=3000", "duration_ms=100")
+            # The alarm outlasts the fault by 1,000 cycles, unless its observer restarts.
+            plant.inject_fault("crash", node, "at_ms=200", "duration_ms=1")
+            plant.wait_for_time(start_ms + 1500)
+            wait_until(lambda: not is_active(), TIMEOUT_S)
+            assert acknowledge_alarms(plant, alarm="deadline_missed") == 1
+
+
 def test_acknowledgements_return_to_a_snapshot_with_their_alarms():
     with start_plant(*SMALL_PLANT) as plant:
         pause_node(plant, "u01.c1")

@@ -15,8 +15,6 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxCachedLogCount = 32;
 constexpr std::size_t kMaxSearchBytes = 100;
-/// They fit one packet of the control socket.
-constexpr std::size_t kMaxAcknowledgementsPerRequest = 1000;
 
 /// A copy of the gateway's alarms, and the texts that have been built from it. All requests that wait when the copy is
 /// taken share it, and so do later ones until the alarms change. So no number of clients multiplies the work.
@@ -146,8 +144,7 @@ struct AlarmSelection {
 };
 
 struct NewAcknowledgements {
-  /// Each is the "acknowledgements" of one request to the simulator. There is at least one.
-  std::vector<json> batches{json::object()};
+  AcknowledgementBatches batches;
   std::size_t condition_count = 0;
   std::set<std::string> subjects;
   std::map<std::string, std::size_t> counts_by_alarm;
@@ -164,8 +161,7 @@ NewAcknowledgements make_acknowledgements(const PlantConfig& plant, const AlarmS
     const auto count = std::ranges::count_if(
         alarm.times, [&](AlarmTime time) { return get_unix_ms(plant, time) <= selection.until_unix_ms; });
     if (selected_condition != condition || count == 0) continue;
-    if (result.batches.back().size() == kMaxAcknowledgementsPerRequest) result.batches.push_back(json::object());
-    result.batches.back()[format_condition_name(plant, key)] = alarm.make_acknowledgement(count);
+    result.batches.add_occurrences(format_condition_name(plant, key), alarm, count);
     ++result.condition_count;
     result.subjects.insert(condition["subject"]);
     ++result.counts_by_alarm[condition["alarm"]];
@@ -188,8 +184,8 @@ json make_acknowledgement_report(const HttpCall& call, const NewAcknowledgements
 Awaitable<void> store_acknowledgements(const HttpCall& call, const NewAcknowledgements& acknowledgements) {
   json request;
   request["audit"] = make_acknowledgement_report(call, acknowledgements);
-  for (const json& batch : acknowledgements.batches) {
-    if (&batch == &acknowledgements.batches.back()) request["audit"]["result"] = "applied";
+  for (const json& batch : acknowledgements.batches.get_patches()) {
+    if (&batch == &acknowledgements.batches.get_patches().back()) request["audit"]["result"] = "applied";
     request["acknowledgements"] = batch;
     try {
       std::ignore = co_await call.front_end.call_simulator(SimulatorCommand::kAudit, request);

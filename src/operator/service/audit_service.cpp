@@ -1,5 +1,6 @@
 #include "operator/service/audit_service.h"
 
+#include "operator/audit/acknowledgement_changes.h"
 #include "operator/audit/users.h"
 #include "operator/plant/control_socket.h"
 
@@ -10,8 +11,6 @@ using nlohmann::json;
 
 /// More than the gateways can have in progress.
 constexpr std::size_t kMaxRecentEntryCount = 4096;
-/// Several times the conditions of the largest plant; only those of earlier layouts can reach it.
-constexpr std::size_t kMaxAcknowledgementCount = 32'768;
 constexpr std::chrono::seconds kRetryInterval{1};
 
 }  // namespace
@@ -71,20 +70,7 @@ void AuditService::update_setpoints(json& report, RecentEntry& entry, bool is_fi
 }
 
 void AuditService::acknowledge_alarms(json report, const json& acknowledgements) {
-  const json& stored = log_.get_state().get_acknowledgements();
-  json changes = json::object();
-  std::size_t count = stored.size();
-  for (const auto& [condition, acknowledgement] : acknowledgements.items()) {
-    const bool is_new = !stored.contains(condition);
-    if (is_new || stored[condition] < acknowledgement) changes[condition] = acknowledgement;
-    count += is_new ? 1 : 0;
-  }
-  if (count > kMaxAcknowledgementCount) {
-    std::multimap<json, std::string> oldest;
-    for (const auto& [condition, acknowledgement] : stored.items()) oldest.emplace(acknowledgement, condition);
-    for (auto entry = oldest.begin(); entry != oldest.end() && count > kMaxAcknowledgementCount; ++entry)
-      count -= changes.emplace(entry->second, nullptr).second ? 1 : 0;
-  }
+  json changes = make_acknowledgement_patch(log_.get_state().get_acknowledgements(), acknowledgements);
   add_report(std::move(report), {{"acknowledgements", std::move(changes)}});
 }
 
@@ -96,9 +82,7 @@ void AuditService::change_user(const json& request) {
 }
 
 void AuditService::complete_snapshot_restore(json entry, const json& acknowledgements) {
-  json changes = acknowledgements;
-  for (const auto& [condition, acknowledgement] : log_.get_state().get_acknowledgements().items())
-    changes.emplace(condition, nullptr);
+  json changes = make_merge_patch(log_.get_state().get_acknowledgements(), acknowledgements);
   entry["result"] = "applied";
   log_.append_entry(std::move(entry), {{"acknowledgements", std::move(changes)}});
   syncer_.request_sync(log_.get_segment_number());

@@ -25,7 +25,7 @@ class AuditService {
   /// has its "unit", and the setpoint that the gateway knows as "old_mode", "old_value" and "old_version". Returns the
   /// entry, with its id.
   nlohmann::json add_report(nlohmann::json report, const nlohmann::json& patch = nullptr);
-  /// Logs `report`, and raises each condition's acknowledgement to that in `acknowledgements`.
+  /// Logs `report`, and adds `acknowledgements` to the stored ones.
   void acknowledge_alarms(nlohmann::json report, const nlohmann::json& acknowledgements);
   /// See change_user().
   void change_user(const nlohmann::json& request);

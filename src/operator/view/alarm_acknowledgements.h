@@ -6,11 +6,14 @@
 #include "operator/view/plant_model.h"
 
 // Which alarms are unacknowledged follows from the alarm log and the stored acknowledgements, so two gateways with the
-// same log agree. An *occurrence* is a row of the log that raises a condition which was not active.
+// same log agree.
 //
-// A condition's acknowledgement is [first_cycle, time_ns, count]: it covers the occurrences up to that time, but at
-// most `count` of them. So it does not cover one that arrives later with an earlier time, as from a node that was cut
-// off.
+// The acknowledgements name each occurrence, as {"CONDITION@FIRST_CYCLE": {"TIME_NS": DURATION_NS}}: the intervals of
+// the reports that raised it. So a merge patch can only add to them, whatever its gateway knew, and they do not cover
+// an occurrence that arrives later with an earlier time, as from a node that was cut off.
+//
+// Release 0.4.0 stored {"CONDITION": [first_cycle, time_ns, count]}, which covers the first `count` occurrences up to
+// that time.
 
 namespace peerex {
 
@@ -20,17 +23,27 @@ using AlarmTime = std::pair<Cycle, TimeNs>;
 struct UnacknowledgedAlarm {
   /// Of the unacknowledged occurrences, in ascending order; never empty.
   std::vector<AlarmTime> times;
-  /// The condition's earlier occurrences in the log.
-  std::size_t acknowledged_count = 0;
+  /// For each element of `times`, its AlarmOccurrence::report_intervals.
+  std::vector<std::vector<std::pair<TimeNs, TimeNs>>> report_intervals;
   AlarmPriority priority = AlarmPriority::kLow;
-
-  /// Returns the acknowledgement of the first `count` elements of `times`, which is at least 1.
-  [[nodiscard]] nlohmann::json make_acknowledgement(std::size_t count) const {
-    return {times[count - 1].first, times[count - 1].second, acknowledged_count + count};
-  }
 };
 
-/// Returns the key of a condition's acknowledgement. It has names, because ids change with the plant's layout.
+/// New acknowledgements, divided into merge patches that each fit one packet of the control socket.
+class AcknowledgementBatches {
+ public:
+  /// Adds the first `count` occurrences of `alarm`. `name` is the result of format_condition_name().
+  void add_occurrences(const std::string& name, const UnacknowledgedAlarm& alarm, std::size_t count);
+  /// There is at least one.
+  [[nodiscard]] const std::vector<nlohmann::json>& get_patches() const { return patches_; }
+
+ private:
+  static constexpr std::size_t kMaxIntervalsPerPatch = 1000;
+
+  std::vector<nlohmann::json> patches_{nlohmann::json::object()};
+  std::size_t interval_count_ = 0;
+};
+
+/// Returns a condition's name in the acknowledgements. It has names, because ids change with the plant's layout.
 [[nodiscard]] std::string format_condition_name(const PlantConfig& plant, const AlarmKey& key);
 
 /// `rows` are oldest first. The alarms that a failed link causes are acknowledged with that link, and are not listed.

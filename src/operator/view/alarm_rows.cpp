@@ -26,8 +26,10 @@ class RowList {
       latest->second = rows.size();
       rows.push_back({entry.first_cycle, entry.time_ns, key, entry.change.active != 0});
     }
-    std::vector<NodeId>& observers = rows[latest->second].observers;
-    if (std::ranges::count(observers, entry.observer) == 0) observers.push_back(entry.observer);
+    AlarmRow& row = rows[latest->second];
+    if (std::ranges::count(row.observers, entry.observer) > 0) return;
+    row.observers.push_back(entry.observer);
+    row.reports.push_back({entry.time_ns, entry.incarnation_hash});
   }
 
   std::vector<AlarmRow> rows;

@@ -43,6 +43,12 @@ struct AlarmKey {
 [[nodiscard]] std::vector<AlarmKey> list_causes(const PlantConfig& plant, std::span<const AlarmKey> down_links,
                                                 const AlarmKey& key, NodeId observer);
 
+struct AlarmReport {
+  TimeNs time_ns = 0;
+  /// Of the observer.
+  std::uint32_t incarnation_hash = 0;
+};
+
 /// One change of a condition, with the time at which its first observer detected it.
 struct AlarmRow {
   Cycle first_cycle = 0;
@@ -51,6 +57,8 @@ struct AlarmRow {
   bool is_active = false;
   /// In the order of their reports.
   std::vector<NodeId> observers;
+  /// The first report of each element of `observers`.
+  std::vector<AlarmReport> reports;
   /// Of a link_down row: the subjects of the alarms that the link caused, which have no rows of their own.
   std::map<Alarm, std::set<NodeId>> consequences;
 };

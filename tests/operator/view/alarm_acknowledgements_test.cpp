@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <bit>
+
 #include "config/scenario.h"
 #include "operator/view/alarm_documents.h"
 
@@ -17,7 +19,9 @@ class AlarmRowsTest : public testing::Test {
   static constexpr AlarmKey kDeath{Alarm::kNodeDead, 1};
 
   void add_row(double time_ms, bool is_active, std::vector<NodeId> observers = {2}, AlarmKey key = kDeath) {
-    rows_.push_back({plant_.timing.first_cycle, from_ms(time_ms), key, is_active, std::move(observers)});
+    std::vector<AlarmReport> reports;
+    for (const NodeId observer : observers) reports.push_back({from_ms(time_ms), incarnations_[observer]});
+    rows_.push_back({plant_.timing.first_cycle, from_ms(time_ms), key, is_active, std::move(observers), reports});
     std::ranges::stable_sort(rows_, {}, &AlarmRow::time_ns);
   }
 
@@ -32,8 +36,10 @@ class AlarmRowsTest : public testing::Test {
   }
 
   void acknowledge_all() {
+    AcknowledgementBatches batches;
     for (const auto& [key, alarm] : find_unacknowledged_alarms(plant_, rows_, active_alarms_, acknowledgements_))
-      acknowledgements_[format_condition_name(plant_, key)] = alarm.make_acknowledgement(alarm.times.size());
+      batches.add_occurrences(format_condition_name(plant_, key), alarm, alarm.times.size());
+    for (const json& patch : batches.get_patches()) acknowledgements_.merge_patch(patch);
     EXPECT_EQ(count_occurrences(), 0);
   }
 
@@ -49,6 +55,7 @@ class AlarmRowsTest : public testing::Test {
 
   PlantConfig plant_ = parse_scenario("duration_ms = 1").plant;
   std::vector<AlarmRow> rows_;
+  std::map<NodeId, std::uint32_t> incarnations_;
   ActiveAlarms active_alarms_;
   json acknowledgements_ = json::object();
 };
@@ -84,6 +91,92 @@ TEST_F(AlarmRowsTest, RestartedObserverRaisesNoNewOccurrenceUnlessAllHaveRestart
   EXPECT_EQ(count_occurrences(), 0);
   add_row(4000, true, {3, 2});
   EXPECT_EQ(count_occurrences(), 1);
+}
+
+TEST_F(AlarmRowsTest, AcknowledgementsThroughAnySubsetsOfTheLogCoverExactlyTheirUnion) {
+  constexpr unsigned kOccurrenceCount = 4;
+  const auto select_occurrences = [&](unsigned mask) {
+    rows_.clear();
+    for (unsigned index = 0; index < kOccurrenceCount; ++index) {
+      if ((mask >> index & 1) != 0) add_occurrence(1000 + 1000 * index);
+    }
+  };
+  for (unsigned first_mask = 0; first_mask < 1U << kOccurrenceCount; ++first_mask) {
+    for (unsigned second_mask = 0; second_mask < 1U << kOccurrenceCount; ++second_mask) {
+      acknowledgements_ = json::object();
+      for (const unsigned mask : {first_mask, second_mask}) {
+        select_occurrences(mask);
+        acknowledge_all();
+      }
+      select_occurrences(~0U);
+      EXPECT_EQ(count_occurrences(), kOccurrenceCount - std::popcount(first_mask | second_mask));
+    }
+  }
+}
+
+TEST_F(AlarmRowsTest, AcknowledgementOfALaterReportCoversItsOccurrence) {
+  add_row(1010, true, {3});
+  acknowledge_all();
+  rows_.clear();
+  add_row(1000, true, {2, 3});
+  rows_[0].reports[1].time_ns = from_ms(1010);
+  EXPECT_EQ(count_occurrences(), 0);
+}
+
+TEST_F(AlarmRowsTest, RaiseAfterTheDeathOfTheOnlyObserverIsANewOccurrence) {
+  add_row(1000, true, {2});
+  acknowledge_all();
+  add_row(2000, true, {3, 4}, {Alarm::kNodeDead, 2});
+  add_row(2500, false, {3, 4}, {Alarm::kNodeDead, 2});
+  add_row(3000, true, {3});
+  EXPECT_EQ(count_occurrences(), 1);
+}
+
+TEST_F(AlarmRowsTest, RaiseAfterAnUnreportedRestartOfTheOtherObserversIsANewOccurrence) {
+  for (const auto& observers : {std::vector<NodeId>{2}, std::vector<NodeId>{2, 3}}) {
+    rows_.clear();
+    acknowledgements_ = json::object();
+    add_row(1000, true, observers);
+    acknowledge_all();
+    ++incarnations_[3];
+    add_row(3000, true, {3});
+    active_alarms_[kDeath] = {from_ms(3000), {3}};
+    EXPECT_EQ(count_occurrences(), 1);
+    add_row(4000, false, {3});
+    active_alarms_.clear();
+    EXPECT_EQ(count_occurrences(), 1);
+  }
+}
+
+TEST_F(AlarmRowsTest, EndOfTheRunNeitherMarksARepeatedReportNorHidesANewOne) {
+  add_row(500, true, {2, 3}, {Alarm::kNodeDead, 4});
+  add_row(1000, true, {2, 3});
+  acknowledge_all();
+  add_row(2000, false, {2, 3}, {Alarm::kNodeDead, 4});
+  add_row(2100, true, {4});
+  ++incarnations_[3];
+  add_row(3000, true, {3});
+  add_row(4000, true, {5});
+  plant_.timing.first_cycle += 100'000;
+  EXPECT_EQ(count_occurrences(), 1);
+}
+
+TEST_F(AlarmRowsTest, ObserverThatWasOnlyDeclaredDeadKeepsItsOccurrence) {
+  add_row(1000, true, {2, 3});
+  acknowledge_all();
+  add_row(2000, true, {4}, {Alarm::kNodeDead, 2});
+  add_row(3000, true, {3});
+  active_alarms_[kDeath] = {from_ms(1000), {2, 3}};
+  EXPECT_EQ(count_occurrences(), 0);
+}
+
+TEST_F(AlarmRowsTest, RestartedObserverRaisesNoNewOccurrenceAfterTheLogHasDroppedTheFirstRow) {
+  add_row(1000, true, {2, 3});
+  acknowledge_all();
+  rows_.clear();
+  add_row(9000, true, {3});
+  active_alarms_[kDeath] = {from_ms(1000), {2, 3}};
+  EXPECT_EQ(count_occurrences(), 0);
 }
 
 TEST_F(AlarmRowsTest, ActiveAlarmWithoutARowIsUnacknowledgedUnlessALinkCausesIt) {
