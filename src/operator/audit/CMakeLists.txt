@@ -1,1 +1,1 @@
-peerex_add_module(operator_audit MODULES core report operator_plant)
+peerex_add_module(operator_audit MODULES core config report operator_plant)

@@ -28,18 +28,26 @@ struct AuditLine {
   std::string_view fields_text;
   /// A JSON merge patch (RFC 7396) of the state, or empty. A header has the whole state.
   std::string_view patch;
+  /// The damaged text between the previous intact line and this one.
+  std::string_view preceding_damage;
 
   [[nodiscard]] AuditFields split_fields() const;
   /// A header has no field but the id.
   [[nodiscard]] bool is_header() const { return fields_text.find('"') == std::string_view::npos; }
 };
 
-/// Ignores the members of `entry` that are no columns, and shortens long text.
-[[nodiscard]] std::string format_audit_line(const nlohmann::json& entry, const nlohmann::json& patch);
+/// Ignores the members of `entry` that are no columns, and shortens long text. `padding_size` spaces follow the patch.
+[[nodiscard]] std::string format_audit_line(const nlohmann::json& entry, const nlohmann::json& patch,
+                                            std::size_t padding_size = 0);
 
 /// Returns the intact lines of `text`, and adds the number of the others to `damaged_count`. An unterminated last line
-/// is a write in progress, and counts as neither.
+/// is a write in progress, and counts as neither. A damaged newline hides neither of the lines beside it.
 [[nodiscard]] std::vector<AuditLine> parse_audit_lines(std::string_view text, std::size_t& damaged_count);
+
+/// Returns whether `damaged_text` is one line in which a few bytes have changed.
+[[nodiscard]] bool is_single_audit_line(std::string_view damaged_text);
+/// Appends a newline unless what follows the last one can be the start of a line, as an interrupted write leaves it.
+void terminate_damaged_audit_line(std::string& text);
 
 [[nodiscard]] std::filesystem::path get_audit_segment_path(const PlantDirectory& directory, std::uint64_t number);
 /// Returns the numbers of the segments, in ascending order. They count from 1.

@@ -1,11 +1,13 @@
 #include "operator/audit/audit_log.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "core/diagnostic.h"
 #include "core/error.h"
 #include "core/state_archive.h"
+#include "operator/audit/audit_permissions.h"
 
 namespace peerex {
 namespace {
@@ -19,28 +21,35 @@ constexpr std::size_t kMaxBufferedSegmentCount = 4;
 
 AuditLog::AuditLog(PlantDirectory directory, AuditLogLimits limits)
     : directory_(std::move(directory)), limits_(limits) {
+  restrict_audit_permissions(directory_);
   state_.read_changes(directory_);
   if (state_.get_damaged_count() > 0) {
     print_diagnostic("peerex: {} lines in {} are damaged, and are skipped\n", state_.get_damaged_count(),
                      directory_.get_audit_directory().string());
   }
+  if (!state_.get_doubtful_users().empty()) {
+    print_diagnostic("peerex: the damaged lines may have removed these users, whose tokens are therefore invalid: {}\n",
+                     fmt::join(state_.get_doubtful_users(), ", "));
+  }
   if (const std::vector<std::uint64_t> numbers = list_audit_segments(directory_); !numbers.empty())
     segment_number_ = numbers.back();
   text_ = read_audit_segment(directory_, segment_number_);
+  const std::size_t file_size = text_.size();
+  terminate_damaged_audit_line(text_);
   // A write that was interrupted has left no newline.
   text_.resize(text_.rfind('\n') + 1);
-  written_size_ = text_.size();
+  written_size_ = std::min(text_.size(), file_size);
   if (text_.empty()) text_ = state_.format_header();
 }
 
-std::uint64_t AuditLog::append_entry(nlohmann::json entry, const nlohmann::json& patch) {
+std::uint64_t AuditLog::append_entry(nlohmann::json entry, const nlohmann::json& patch, std::size_t padding_size) {
   const std::size_t size = text_.size() - text_.find('\n');
   const bool is_full = size > limits_.segment_bytes;
   if (is_full) write_lines();
   const bool starts_segment = is_full && write_error_.empty();
   if (starts_segment) start_segment();
   entry.emplace("id", state_.get_last_id() + 1);
-  const std::string line = format_audit_line(entry, patch);
+  const std::string line = format_audit_line(entry, patch, padding_size);
   state_.apply_lines(line);
   // The next header has the effects of a discarded line, and a gap in the ids shows the loss.
   if (starts_segment || size <= kMaxBufferedSegmentCount * limits_.segment_bytes) text_ += line;
@@ -61,7 +70,8 @@ void AuditLog::write_lines() try {
     for (const std::uint64_t number : list_audit_segments(directory_)) {
       if (number + limits_.segment_count <= segment_number_) remove(get_audit_segment_path(directory_, number));
     }
-    FileDescriptor file = open_file(get_audit_segment_path(directory_, segment_number_), O_WRONLY | O_CREAT, 0600);
+    FileDescriptor file =
+        open_file(get_audit_segment_path(directory_, segment_number_), O_WRONLY | O_CREAT, kAuditFileMode);
     if (const auto size = static_cast<off_t>(written_size_); lseek(file.get(), 0, SEEK_END) > size)
       check_system_call(ftruncate(file.get(), size), "cannot truncate the audit log");
     file_ = std::move(file);

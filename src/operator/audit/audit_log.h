@@ -19,7 +19,7 @@ class AuditLog {
   explicit AuditLog(PlantDirectory directory, AuditLogLimits limits = {});
 
   /// Returns the entry's id. If `entry` has one, it replaces that entry. `patch` changes the state.
-  std::uint64_t append_entry(nlohmann::json entry, const nlohmann::json& patch = nullptr);
+  std::uint64_t append_entry(nlohmann::json entry, const nlohmann::json& patch = nullptr, std::size_t padding_size = 0);
   /// Writes what the file lacks, and sets the result of get_write_error().
   void write_lines();
   /// Makes the next write_lines() write the whole segment, as is necessary after a failed sync.

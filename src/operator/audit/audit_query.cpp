@@ -12,8 +12,8 @@ namespace peerex {
 namespace {
 
 constexpr std::size_t kTimeIndex = get_audit_column_index("unix_ms");
-/// Covers the checksum and the id.
-constexpr std::size_t kLinePrefixBytes = 32;
+/// Covers most headers.
+constexpr std::size_t kHeaderPrefixBytes = 16 << 10;
 
 std::uint64_t parse_number(std::string_view text) {
   std::uint64_t number = 0;
@@ -29,9 +29,10 @@ std::string format_time_of_day(const AuditFields& fields) {
 /// The intact lines of one file.
 struct SegmentLines {
   SegmentLines(const PlantDirectory& directory, std::uint64_t segment_number)
-      : number(segment_number),
-        text(read_audit_segment(directory, number)),
-        lines(parse_audit_lines(text, damaged_count)) {}
+      : number(segment_number), text(read_audit_segment(directory, number)) {
+    terminate_damaged_audit_line(text);
+    lines = parse_audit_lines(text, damaged_count);
+  }
   SegmentLines(SegmentLines&&) = delete;
 
   std::uint64_t number;
@@ -40,21 +41,34 @@ struct SegmentLines {
   std::vector<AuditLine> lines;
 };
 
+/// Returns the highest id of the segments before `number`. Unless that segment's header is long or damaged, it reads
+/// only that.
+std::uint64_t read_previous_id(const PlantDirectory& directory, std::uint64_t number) {
+  for (const std::size_t max_size : {kHeaderPrefixBytes, SIZE_MAX}) {
+    const std::string text = read_audit_segment(directory, number, 0, max_size);
+    std::size_t damaged_count = 0;
+    const std::vector<AuditLine> lines = parse_audit_lines(text, damaged_count);
+    if (lines.empty()) continue;
+    if (lines.front().is_header()) return lines.front().id;
+    const SegmentLines previous_segment(directory, number - 1);
+    if (previous_segment.lines.empty()) return std::ranges::min(lines, {}, &AuditLine::id).id - 1;
+    return std::ranges::max(previous_segment.lines, {}, &AuditLine::id).id;
+  }
+  return 0;
+}
+
 /// The newest line of each entry that begins in one segment. That line can be in the next segment.
 class SegmentEntries {
  public:
   /// The arguments outlive the object.
-  SegmentEntries(const SegmentLines& segment, const SegmentLines& next_segment) {
-    std::uint64_t last_id = 0;
-    for (const AuditLine& line : segment.lines) {
-      if (line.id <= last_id) {
-        replace_line(line);
-      } else if (last_id = line.id; !line.is_header()) {
-        lines.push_back(line);
+  SegmentEntries(const SegmentLines& segment, const SegmentLines& next_segment, std::uint64_t previous_id) {
+    std::uint64_t last_id = previous_id;
+    for (const AuditLine& line : segment.lines) last_id = std::max(last_id, line.id);
+    if (!next_segment.lines.empty() && next_segment.lines.front().is_header()) last_id = next_segment.lines.front().id;
+    for (const SegmentLines* source : {&segment, &next_segment}) {
+      for (const AuditLine& line : source->lines) {
+        if (line.id > previous_id && line.id <= last_id && !line.is_header()) add_line(line);
       }
-    }
-    for (const AuditLine& line : next_segment.lines) {
-      if (line.id <= last_id) replace_line(line);
     }
   }
 
@@ -62,9 +76,14 @@ class SegmentEntries {
   std::vector<AuditLine> lines;
 
  private:
-  void replace_line(const AuditLine& line) {
+  /// The first line of its entry can be damaged.
+  void add_line(const AuditLine& line) {
     const auto position = std::ranges::lower_bound(lines, line.id, {}, &AuditLine::id);
-    if (position != lines.end() && position->id == line.id && !line.is_header()) *position = line;
+    if (position != lines.end() && position->id == line.id) {
+      *position = line;
+    } else {
+      lines.insert(position, line);
+    }
   }
 };
 
@@ -108,12 +127,6 @@ class LineMatcher {
   std::map<std::size_t, std::string> fields_;
 };
 
-/// Returns the highest id of the segments before `number`, without reading that segment.
-std::uint64_t read_previous_id(const PlantDirectory& directory, std::uint64_t number) {
-  const std::string prefix = read_audit_segment(directory, number, 0, kLinePrefixBytes);
-  return parse_number(std::string_view(prefix).substr(prefix.find('\t') + 1));
-}
-
 void append_json_entry(const AuditFields& fields, std::string& text) {
   text += R"({"time":")" + format_time_of_day(fields) + '"';
   for (std::size_t index = 0; index < fields.size(); ++index)
@@ -156,14 +169,15 @@ std::string format_audit_page(const PlantDirectory& directory, const AuditFilter
       damaged_count += summary->second.damaged_count;
       continue;
     }
-    if (read_previous_id(directory, *number) >= filter.before_id) continue;
+    const std::uint64_t previous_id = read_previous_id(directory, *number);
+    if (previous_id >= filter.before_id) continue;
     const auto next_segment = segment && segment->number == *number + 1
                                   ? std::move(segment)
                                   : std::make_unique<SegmentLines>(directory, *number + 1);
     segment = std::make_unique<SegmentLines>(directory, *number);
     damaged_count += segment->damaged_count;
     AuditSegmentSummary summary{.damaged_count = segment->damaged_count};
-    const SegmentEntries segment_entries(*segment, *next_segment);
+    const SegmentEntries segment_entries(*segment, *next_segment, previous_id);
     for (const AuditLine& line : std::views::reverse(segment_entries.lines)) {
       const AuditFields fields = line.split_fields();
       add_to_summary(fields, summary);
@@ -188,7 +202,7 @@ std::string format_audit_csv_rows(const PlantDirectory& directory, const AuditFi
   const LineMatcher matcher(filter);
   const SegmentLines segment(directory, segment_number);
   const SegmentLines next_segment(directory, segment_number + 1);
-  const SegmentEntries entries(segment, next_segment);
+  const SegmentEntries entries(segment, next_segment, read_previous_id(directory, segment_number));
   CsvWriter writer;
   for (const AuditLine& line : entries.lines) {
     if (const AuditFields fields = line.split_fields(); matcher.matches_entry(line.id, fields))

@@ -11,6 +11,7 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxUserCount = 1000;
 constexpr std::size_t kMaxNameBytes = 64;
+constexpr std::size_t kRemovalLineCount = 8;
 
 bool is_name_character(unsigned char character) {
   return std::isalnum(character) != 0 ||
@@ -65,10 +66,13 @@ void change_user(AuditLog& log, const json& request, json entry) {
   }
   json patch;
   patch["users"][name] =
-      is_addition ? json{{"role", request["role"]}, {"token_hash", request.at("token_hash")}} : json();
-  entry["id"] = log.append_entry(entry, patch);
-  // With a second line, one damaged line cannot make a revoked token valid again.
-  log.append_entry(entry, patch);
+      is_addition
+          ? json{{"role", request["role"]}, {"token_hash", request.at("token_hash")}, {"is_removal_padded", true}}
+          : json();
+  // A damaged line loses no change, and a damaged block no removal.
+  const std::size_t padding_size = is_addition ? 0 : kRemovalBytes / kRemovalLineCount;
+  for (std::size_t index = 0; index < (is_addition ? 2 : kRemovalLineCount); ++index)
+    entry["id"] = log.append_entry(entry, patch, padding_size);
 }
 
 }  // namespace peerex

@@ -11,6 +11,7 @@
 #include "core/error.h"
 
 #include "history/checksum.h"
+#include "operator/audit/audit_permissions.h"
 #include "operator/plant/durable_files.h"
 #include "operator/runner/cycle_marker.h"
 
@@ -29,6 +30,11 @@ constexpr std::size_t kBlockBytes = 1 << 16;
 constexpr std::int64_t kMaxFileBytes = std::int64_t{1} << 30;
 /// A restore unpacks into this subdirectory first.
 constexpr std::string_view kUnpackedName = ".restoring";
+
+/// The backups of release 0.4.0 have one mode for all entries, so it follows from the name.
+unsigned get_entry_mode(const fs::path& name, unsigned default_mode) {
+  return name.parent_path() == PlantDirectory({}).get_audit_directory() ? kAuditFileMode : default_mode;
+}
 
 void add_file(BackupFiles& files, const PlantDirectory& directory, const fs::path& path) {
   files[path.lexically_relative(directory.get_path())] = [path] { return read_file(path); };
@@ -71,7 +77,8 @@ std::pair<json, std::string> unpack_files(const fs::path& path, const fs::path& 
     }
     checksums[name.string()] = compute_checksum_text(content);
     create_directories((destination / name).parent_path());
-    write_all(open_file(destination / name, O_WRONLY | O_CREAT | O_TRUNC), std::as_bytes(std::span(content)));
+    write_all(open_file(destination / name, O_WRONLY | O_CREAT | O_TRUNC, get_entry_mode(name, 0666)),
+              std::as_bytes(std::span(content)));
   }
   return {std::move(checksums), std::move(manifest)};
 }
@@ -123,7 +130,7 @@ void write_backup(const fs::path& path, const BackupFiles& files) {
   const auto write_entry = [&](const std::string& name, const std::string& content) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> entry(archive_entry_new(), archive_entry_free);
     archive_entry_set_pathname(entry.get(), name.c_str());
-    archive_entry_set_mode(entry.get(), AE_IFREG | 0644);
+    archive_entry_set_mode(entry.get(), AE_IFREG | get_entry_mode(name, 0644));
     archive_entry_set_mtime(entry.get(), std::time(nullptr), 0);
     archive_entry_set_size(entry.get(), std::ssize(content));
     require_success(archive_write_header(writer.get(), entry.get()) == ARCHIVE_OK &&
