@@ -10,7 +10,8 @@
 namespace peerex {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+/// Version 1 lacks LogRecord::branch_indices.
+constexpr std::uint64_t kFormatVersion = 2;
 /// The file grows by its own size within these limits, in zeros. A sync that changes no size skips the file system's
 /// journal, and so does not wait for other files.
 constexpr std::uint64_t kMinGrowthSize = 8 << 10;
@@ -51,16 +52,22 @@ LogRecord LogFile::load_records() const {
   std::uint64_t version = 0;
   std::uint64_t identifier = 0;
   StateReader{*title}(version, identifier);
-  if (version != kFormatVersion)
-    throw InputError("{} has format version {}; this release reads {}", path_.string(), version, kFormatVersion);
+  if (version == 0 || version > kFormatVersion)
+    throw InputError("{} has format version {}; this release reads 1 to {}", path_.string(), version, kFormatVersion);
   if (identifier != identifier_) return {};
 
   LogRecord sum;
   while (const std::optional<ByteView> content = take_frame(bytes)) {
     LogRecord record;
-    load_state_bytes(*content, record);
+    if (version == 1) {
+      load_state_bytes(*content, record.header, record.suffix, record.is_whole);
+      if (record.header.gap_index != 0) record.branch_indices = {record.header.gap_index};
+    } else {
+      load_state_bytes(*content, record);
+    }
     if (record.is_whole) sum.suffix = {record.suffix.first_index, record.suffix.checksum};
     sum.header = record.header;
+    sum.branch_indices = std::move(record.branch_indices);
     sum.suffix.entries.resize(record.suffix.first_index - sum.suffix.first_index);
     std::ranges::move(record.suffix.entries, std::back_inserter(sum.suffix.entries));
   }
@@ -90,7 +97,9 @@ void LogFile::write_record(const LogRecord& record) {
     bytes.resize(file_size_ - offset);
   }
   if (record.is_whole) {
-    replace_file_durably(path_, bytes);
+    // The entries have the hashes of users' tokens.
+    replace_file(path_, bytes, 0600);
+    sync_directory(path_.parent_path());
     file_ = open_file(path_, O_WRONLY);
     return;
   }

@@ -12,6 +12,20 @@ std::uint64_t extend_checksum(std::uint64_t checksum, const std::string& entry) 
   return mix_bits(checksum + compute_block_checksum(std::as_bytes(std::span(entry))));
 }
 
+/// Returns the checksum of the first `count` entries of the log that ends with `suffix`, or of all if it has fewer.
+std::uint64_t compute_prefix_checksum(const LogSuffix& suffix, std::uint64_t count) {
+  std::uint64_t checksum = suffix.checksum;
+  for (std::size_t offset = 0; suffix.first_index + offset < count && offset < suffix.entries.size(); ++offset)
+    checksum = extend_checksum(checksum, suffix.entries[offset]);
+  return checksum;
+}
+
+[[noreturn]] void throw_lost_branch_error() {
+  throw InputError(
+      "the other hosts have continued without committed inputs that this host's log has, as after `peerex "
+      "declare-lost` or a restore of their disks; keep its directory, and start this host with an empty one");
+}
+
 /// Returns the number of entries that a replica with `header` has in common with any log at the greater `position`.
 std::uint64_t count_common_entries(const LogHeader& header, const LogPosition& position) {
   return header.position.epoch == position.epoch ? header.position.end.index : header.commit.index;
@@ -24,7 +38,8 @@ ReplicatedLog::ReplicatedLog(LogOptions options, LogRecord stored)
       catch_up_(options_.catch_up, options_.self, stored.header.status),
       header_(stored.header),
       first_index_(stored.suffix.first_index),
-      first_checksum_(stored.suffix.checksum) {
+      first_checksum_(stored.suffix.checksum),
+      branch_indices_(std::move(stored.branch_indices)) {
   for (std::string& entry : stored.suffix.entries) push_entry(std::move(entry));
   if (!options_.is_founder) return;
   role_ = Role::kFollower;
@@ -57,6 +72,7 @@ LogPoint ReplicatedLog::append_entries(std::vector<std::string> entries, TimeNs 
 
 void ReplicatedLog::receive_message(HostId sender, const LogMessage& message, TimeNs now_ns) {
   const LogHeader& other = message.header;
+  if (other.position > header_.position) reject_other_branch(message);
   if (other.promised_epoch > header_.promised_epoch) {
     header_.promised_epoch = other.promised_epoch;
     header_.promised_host = other.promised_host;
@@ -67,7 +83,7 @@ void ReplicatedLog::receive_message(HostId sender, const LogMessage& message, Ti
   has_change_ |= other.gap_index > header_.gap_index;
   header_.gap_index = std::max(header_.gap_index, other.gap_index);
   // Holding a log from below the promised epoch is safe: it is no vote for that log.
-  if (message.suffix && other.position > header_.position) merge_suffix(*message.suffix, other.position);
+  if (message.suffix && other.position > header_.position) merge_suffix(message);
   if (other.position.epoch == header_.position.epoch) raise_commit(std::min(other.commit, header_.position.end));
   if (message.is_request) send_reply(sender, message);
 
@@ -113,7 +129,7 @@ LogRecord ReplicatedLog::take_record() {
   if (role_ >= Role::kElected && sent_position_ != header_.position) broadcast_entries();
   const bool is_whole = std::exchange(needs_whole_record_, false);
   const std::uint64_t changed_index = std::exchange(changed_index_, header_.position.end.index);
-  return LogRecord{header_, copy_suffix(is_whole ? first_index_ : changed_index), is_whole};
+  return LogRecord{header_, copy_suffix(is_whole ? first_index_ : changed_index), is_whole, branch_indices_};
 }
 
 void ReplicatedLog::confirm_record(const LogHeader& header) {
@@ -157,30 +173,47 @@ void ReplicatedLog::push_entry(std::string content) {
   entries_.push_back({std::move(content), checksum});
 }
 
-void ReplicatedLog::merge_suffix(const LogSuffix& suffix, const LogPosition& position) {
-  std::uint64_t common_count = count_common_entries(header_, position);
+void ReplicatedLog::reject_other_branch(const LogMessage& message) const {
+  const auto branch_index = std::ranges::find_if(message.branch_indices,
+                                                 [&](std::uint64_t index) { return !branch_indices_.contains(index); });
+  if (branch_index == message.branch_indices.end()) return;
+  // A commit reaches the disk only with the next record, so a later entry can have been confirmed too.
+  std::uint64_t confirmed_count = options_.has_client_input ? header_.position.end.index : header_.commit.index;
+  while (confirmed_count > header_.commit.index &&
+         !options_.has_client_input(entries_[confirmed_count - first_index_ - 1].content))
+    --confirmed_count;
+  if (*branch_index > confirmed_count) return;
+  const std::uint64_t common_count = count_common_entries(header_, message.header.position);
+  if (message.first_index > common_count) throw_lost_branch_error();
+  if (message.suffix && message.suffix->first_index <= common_count &&
+      compute_prefix_checksum(*message.suffix, confirmed_count) != get_checksum(confirmed_count))
+    throw_lost_branch_error();
+}
+
+void ReplicatedLog::merge_suffix(const LogMessage& message) {
+  const LogSuffix& suffix = *message.suffix;
+  std::uint64_t common_count = count_common_entries(header_, message.header.position);
   if (suffix.first_index > common_count) {
-    if (suffix.first_index > checkpoint_index_) return;
+    // A sender that still has the common entries sends them on request, and they prove that the logs agree.
+    if (suffix.first_index > checkpoint_index_ || message.first_index <= common_count) return;
     entries_.clear();
     common_count = header_.commit.index = first_index_ = suffix.first_index;
     first_checksum_ = suffix.checksum;
     needs_whole_record_ = true;
   }
-  std::uint64_t checksum = suffix.checksum;
-  auto entry = suffix.entries.begin();
-  for (std::uint64_t index = suffix.first_index; index < common_count && entry != suffix.entries.end(); ++index)
-    checksum = extend_checksum(checksum, *entry++);
-  if (checksum != get_checksum(common_count)) {
-    throw InputError(
-        "the other hosts have continued without committed inputs that this host's log has, as after a restore of "
-        "their disks; keep its directory, and start this host with an empty one");
-  }
+  if (compute_prefix_checksum(suffix, common_count) != get_checksum(common_count)) throw_lost_branch_error();
   entries_.resize(common_count - first_index_);
-  for (; entry != suffix.entries.end(); ++entry) push_entry(*entry);
-  header_.position = position;
+  for (std::size_t offset = common_count - suffix.first_index; offset < suffix.entries.size(); ++offset)
+    push_entry(suffix.entries[offset]);
+  header_.position = message.header.position;
+  add_branch_indices(message.branch_indices);
   changed_index_ = std::min(changed_index_, common_count);
   has_change_ = true;
   needed_index_ = 0;
+}
+
+void ReplicatedLog::add_branch_indices(const BranchIndices& indices) {
+  for (const std::uint64_t index : indices) has_change_ |= branch_indices_.insert(index).second;
 }
 
 void ReplicatedLog::raise_commit(LogPoint point) {
@@ -188,6 +221,7 @@ void ReplicatedLog::raise_commit(LogPoint point) {
 }
 
 void ReplicatedLog::count_promise(HostId sender, const LogMessage& message) {
+  add_branch_indices(message.branch_indices);
   Vote& vote = votes_[sender];
   if (vote.incarnation != message.sender) {
     vote = {message.sender, poll_number_};
@@ -207,8 +241,10 @@ void ReplicatedLog::finish_catch_up(TimeNs now_ns) {
   if (!catch_up_.is_complete(options_.quorum, now_ns, header_.position == LogPosition(),
                              has_read_leader || header_.status == ReplicaStatus::kCurrent))
     return;
-  if (catch_up_.may_have_lost_data(options_.quorum))
+  if (catch_up_.may_have_lost_data(options_.quorum)) {
     header_.gap_index = std::max(header_.gap_index, header_.position.end.index + 1);
+    branch_indices_.insert(header_.position.end.index + 1);
+  }
   role_ = Role::kFollower;
   header_.status = ReplicaStatus::kCurrent;
   has_change_ = true;
@@ -272,7 +308,9 @@ void ReplicatedLog::send_request(const HostSet& receivers) {
 }
 
 LogMessage ReplicatedLog::make_message() const {
-  return {options_.incarnation, header_, stored_header_, has_caught_up(), first_index_, checkpoint_index_};
+  LogMessage message{options_.incarnation, header_, stored_header_, has_caught_up(), first_index_, checkpoint_index_};
+  message.branch_indices = branch_indices_;
+  return message;
 }
 
 }  // namespace peerex

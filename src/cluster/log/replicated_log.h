@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "cluster/agreement/agreement.h"
 #include "cluster/log/log_types.h"
@@ -30,6 +31,10 @@ struct LogHeader {
   ReplicaStatus status = ReplicaStatus::kMissing;
 };
 
+/// The LogHeader::gap_index of each declaration that a log descends from. Unlike that member, a replica adopts them
+/// only with the log itself, so one that it lacks shows where its own entries may belong to a lost branch.
+using BranchIndices = std::set<std::uint64_t>;
+
 /// The last entries of a log.
 struct LogSuffix {
   std::uint64_t first_index = 0;
@@ -44,6 +49,7 @@ struct LogRecord {
   LogSuffix suffix;
   /// The entries before the suffix are deleted too.
   bool is_whole = false;
+  BranchIndices branch_indices{};
 };
 
 struct LogMessage {
@@ -60,6 +66,7 @@ struct LogMessage {
   HostIncarnation requester = 0;
   std::uint64_t poll_number = 0;
   std::optional<LogSuffix> suffix;
+  BranchIndices branch_indices{};
 };
 
 struct LogOptions {
@@ -71,6 +78,8 @@ struct LogOptions {
   bool is_founder = false;
   /// Messages may be lost, late or repeated.
   std::function<void(const HostSet& receivers, const LogMessage&)> send_message;
+  /// Returns whether a client can have been told of the entry's effect. May be null.
+  std::function<bool(std::string_view entry)> has_client_input{};
 };
 
 /// One host's replica of a station's log: Multi-Paxos whose ballots are epochs that the caller hands out, each to one
@@ -99,8 +108,8 @@ class ReplicatedLog {
   void stop_epoch() { role_ = has_caught_up() ? Role::kFollower : role_; }
   /// Requires a nonzero get_leading_epoch(). Returns the log's end. take_record() sends the entries.
   LogPoint append_entries(std::vector<std::string> entries, TimeNs horizon_ns);
-  /// Throws InputError if the sender's log is greater and has other committed entries, as after a rollback of several
-  /// disks.
+  /// Throws InputError if the sender's log is greater and lacks entries that this one may have committed, as after a
+  /// declaration or a rollback of several disks.
   void receive_message(HostId sender, const LogMessage& message, TimeNs now_ns);
   /// Must be called several times in each kRetryIntervalNs.
   void handle_timers(TimeNs now_ns);
@@ -155,7 +164,11 @@ class ReplicatedLog {
   [[nodiscard]] std::uint64_t get_checksum(std::uint64_t index) const;
   [[nodiscard]] LogSuffix copy_suffix(std::uint64_t first_index) const;
   void push_entry(std::string content);
-  void merge_suffix(const LogSuffix& suffix, const LogPosition& position);
+  /// Requires that the sender's log is greater. Throws InputError if it has branched off before this one's last
+  /// confirmed entry, unless its suffix shows that it has that entry too.
+  void reject_other_branch(const LogMessage& message) const;
+  void merge_suffix(const LogMessage& message);
+  void add_branch_indices(const BranchIndices& indices);
   void raise_commit(LogPoint point);
   void count_promise(HostId sender, const LogMessage& message);
   void finish_catch_up(TimeNs now_ns);
@@ -175,6 +188,7 @@ class ReplicatedLog {
   std::uint64_t first_index_;
   std::uint64_t first_checksum_;
   std::deque<Entry> entries_;
+  BranchIndices branch_indices_;
   std::uint64_t checkpoint_index_ = 0;
   std::uint64_t needed_index_ = 0;
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/agreement/agreement_file.h"
+#include "core/error.h"
 #include "core/temporary_directory.h"
 
 namespace peerex {
@@ -77,6 +78,30 @@ TEST_F(LogFileTest, OnlyTheLastStoredStateIsCurrentAndNoneAfterAReboot) {
 
   EXPECT_TRUE(std::filesystem::remove(fmt::format("/dev/shm/peerex-{:016x}-a-log", identifier)));
   EXPECT_EQ(load_status(), kUnverified);
+}
+
+TEST_F(LogFileTest, KeepsTheBranchIndicesAndOnlyItsOwnerMayReadIt) {
+  file.store_record({{}, {8}, false, {3, 7}});
+  EXPECT_THAT(file.load_records().branch_indices, ElementsAre(3, 7));
+  EXPECT_EQ(status(path).permissions(), std::filesystem::perms(0600));
+}
+
+TEST_F(LogFileTest, Version1OpensWholeAndItsLostHostRefusesTheTruncatedLogOfTheOthers) {
+  constexpr std::uint64_t kIdentifier = 0x7ccd7fc35a298fa5;
+  const std::filesystem::path fixtures = PEEREX_SOURCE_DIRECTORY "/tests/system/fixtures/replication_version_1";
+  const LogRecord lost = LogFile(fixtures / "log_of_lost_host", kIdentifier).load_records();
+  const LogRecord continued = LogFile(fixtures / "log_after_declaration", kIdentifier).load_records();
+  for (const LogRecord& record : {lost, continued}) {
+    EXPECT_EQ(record.header.status, kCurrent);
+    EXPECT_EQ(record.suffix.entries.size(), record.header.position.end.index);
+  }
+  EXPECT_THAT(lost.suffix.entries, testing::Contains(testing::HasSubstr("setpoint")));
+  EXPECT_THAT(continued.branch_indices, ElementsAre(continued.header.gap_index));
+
+  ReplicatedLog log({.quorum = {3}, .incarnation = 1, .send_message = [](const HostSet&, const LogMessage&) {}}, lost);
+  LogMessage message{.header = continued.header, .first_index = lost.header.position.end.index + 1};
+  message.branch_indices = continued.branch_indices;
+  EXPECT_THROW(log.receive_message(2, message, 0), InputError);
 }
 
 TEST_F(LogFileTest, FileOfAnotherPlantCountsAsAbsent) {

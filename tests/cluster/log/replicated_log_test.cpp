@@ -115,6 +115,7 @@ class ModelCluster {
     suffix.entries.resize(record.suffix.first_index - suffix.first_index);
     suffix.entries.insert(suffix.entries.end(), record.suffix.entries.begin(), record.suffix.entries.end());
     host.disk.header = record.header;
+    host.disk.branch_indices = record.branch_indices;
   }
 
   void step_host(ModelHost& host, double append_ratio) {
@@ -315,6 +316,38 @@ TEST(ReplicatedLog, HostWhoseCommittedEntriesTheOthersHaveLostRefusesTheirLog) {
   cluster.run_for(kSecond, 0.5);
   cluster.inputs_cut = {{}, {}, {}};
   EXPECT_THROW(cluster.run_for(kSecond, 0), InputError);
+}
+
+/// Returns whether a host with 10 entries, of which `commit_index` are committed, refuses a truncated log.
+bool refuses_truncated_log(std::uint64_t commit_index, const char* last_entry, const BranchIndices& branch_indices) {
+  LogRecord stored{{.position = {1, {10}}, .commit = {commit_index}}, {.entries = {9, "read"}}, true, {2}};
+  stored.suffix.entries.emplace_back(last_entry);
+  ReplicatedLog log({.quorum = {3},
+                     .incarnation = 1,
+                     .send_message = [](const HostSet&, const LogMessage&) {},
+                     .has_client_input = [](std::string_view entry) { return entry == "write"; }},
+                    stored);
+  log.set_checkpoint_index(100);
+  try {
+    log.receive_message(1,
+                        {.header = {.position = {2, {100}}, .commit = {100}},
+                         .first_index = 100,
+                         .suffix = LogSuffix{100},
+                         .branch_indices = branch_indices},
+                        0);
+  } catch (const InputError&) {
+    return true;
+  }
+  EXPECT_EQ(log.get_end().index, 100);
+  return false;
+}
+
+TEST(ReplicatedLog, TruncatedLogIsRefusedOnlyIfItHasBranchedOffBeforeAConfirmedEntry) {
+  EXPECT_TRUE(refuses_truncated_log(10, "read", {2, 10}));
+  EXPECT_TRUE(refuses_truncated_log(10, "read", {2, 10, 50}));
+  EXPECT_TRUE(refuses_truncated_log(9, "write", {2, 10}));
+  EXPECT_FALSE(refuses_truncated_log(9, "read", {2, 10}));
+  EXPECT_FALSE(refuses_truncated_log(10, "write", {2, 11}));
 }
 
 }  // namespace
