@@ -93,11 +93,20 @@ bool Agreement::has_forgotten_incarnation(const Decision& decision) const {
          incarnation != read_incarnation(state_.accepted_value);
 }
 
+bool Agreement::is_claimed_by(HostId sender, const Decision& decision) const {
+  if (!options_.policy.read_foreign_quorum || sender < options_.quorum.host_count || !foreign_hosts_[sender])
+    return false;
+  const QuorumRule foreign_quorum = options_.policy.read_foreign_quorum(decision.value);
+  return foreign_quorum.get_members()[options_.self] &&
+         (foreign_quorum.is_quorum(foreign_hosts_) || options_.quorum.is_quorum(HostSet().set(options_.self)));
+}
+
 void Agreement::receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns) {
   peer_versions_.erase(sender);
   foreign_hosts_[sender] = message.status != ReplicaStatus::kMissing;
   if (!message.is_reply) options_.send_message(sender, make_message(message.requester, message.poll_number, true));
-  if (options_.quorum.is_quorum(foreign_hosts_)) throw InputError("{}", options_.policy.mismatch_message);
+  if (options_.quorum.is_quorum(foreign_hosts_) || is_claimed_by(sender, message.state.decision))
+    throw InputError("{}", options_.policy.mismatch_message);
   // Without a stored state, this host has its identifier from one peer, which may be the foreign one.
   if (boot_status_ != ReplicaStatus::kMissing) catch_up_.record_reply(sender, ReplicaStatus::kMissing, false);
   advance_phase(now_ns);

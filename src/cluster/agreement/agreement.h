@@ -63,6 +63,8 @@ struct AgreementPolicy {
   /// Called with the value of each decision as this host learns it. Returns who votes on the next version, which
   /// replaces AgreementOptions::quorum. May be null.
   std::function<QuorumRule(std::string_view value)> adopt_quorum;
+  /// Returns who votes on the successor of `value`, which has another identifier. May be null.
+  std::function<QuorumRule(std::string_view value)> read_foreign_quorum{};
   /// The message of the InputError for a host whose identifier differs from that of a quorum.
   std::string mismatch_message;
   /// If false, this host's stored state is ReplicaStatus::kUnverified.
@@ -101,7 +103,7 @@ class Agreement {
   void propose_value(std::uint64_t base_version, std::string value, TimeNs now_ns);
   /// Stops retrying. Another proposer may still complete the proposal.
   void withdraw_proposal();
-  /// Throws InputError once a quorum has shown another identifier than this host's.
+  /// Throws InputError once a quorum, or a group that has outgrown this host's, has shown another identifier.
   void receive_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
   /// Must be called several times in each kRetryIntervalNs.
   void handle_timers(TimeNs now_ns);
@@ -125,6 +127,9 @@ class Agreement {
   [[nodiscard]] ReplicaStatus get_status() const { return has_caught_up() ? ReplicaStatus::kCurrent : boot_status_; }
   [[nodiscard]] bool is_foreign(const Decision& decision) const;
   [[nodiscard]] bool has_forgotten_incarnation(const Decision& decision) const;
+  /// Returns whether `sender`, which this host's rule has never had, counts this host as a member under `decision`, and
+  /// is no stray host: the foreign hosts are a quorum under that decision, or this host needs no other one.
+  [[nodiscard]] bool is_claimed_by(HostId sender, const Decision& decision) const;
   void receive_foreign_message(HostId sender, const AgreementMessage& message, TimeNs now_ns);
   /// Returns whether state_ has changed.
   bool merge_state(const AcceptorState& other);

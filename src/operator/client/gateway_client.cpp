@@ -64,9 +64,10 @@ std::string encode_url_component(std::string_view text) {
 GatewayClient::GatewayClient(const PlantDirectory& directory, const std::string& unit_name) : directory_(directory) {
   directory.require_running();
   endpoints_ = directory.read_state().endpoints;
+  gateways_ = list_gateways();
   int selected_index = 0;
   std::optional<std::tuple<int, bool, int>> max_rank;
-  for (; gateway_index_ < endpoints_.gateway_count; ++gateway_index_) {
+  for (; gateway_index_ < std::ssize(gateways_); ++gateway_index_) {
     const std::optional<Response> response = send_request("status", kProbeTimeout);
     if (!response || response->status != 200) continue;
     json status = json::parse(response->body);
@@ -90,9 +91,30 @@ GatewayClient::GatewayClient(const PlantDirectory& directory, const std::string&
   gateway_index_ = selected_index;
 }
 
+std::vector<GatewayClient::Gateway> GatewayClient::list_gateways() const {
+  std::vector<Gateway> gateways;
+  if (exists(directory_.get_host_path())) {
+    const json host = json::parse(read_file(directory_.get_host_path()));
+    for (const json& entry : host.value("served_gateways", json::array()))
+      gateways.push_back({entry.at(0), entry.at(1)});
+  }
+  for (int index = 0; index < endpoints_.gateway_count; ++index) {
+    Gateway gateway{index, endpoints_.get_address(index)};
+    if (std::ranges::count(gateways, gateway) == 0) gateways.push_back(std::move(gateway));
+  }
+  return gateways;
+}
+
+std::string GatewayClient::get_console_url() const {
+  const auto& [index, address] = gateways_[gateway_index_];
+  GatewayEndpoints endpoints = endpoints_;
+  if (!endpoints.gateway_addresses.empty()) endpoints.gateway_addresses[index] = address;
+  return endpoints.format_url(index);
+}
+
 std::string GatewayClient::fetch_body(const std::string& path) {
   std::string server_error;
-  for (int attempt = 0; attempt < endpoints_.gateway_count; ++attempt, select_next_gateway()) {
+  for (int attempt = 0; attempt < std::ssize(gateways_); ++attempt, select_next_gateway()) {
     std::optional<Response> response = send_request(path, kRequestTimeout);
     if (!response) continue;
     if (response->status >= 500) {
@@ -178,11 +200,11 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
 std::optional<GatewayClient::Response> GatewayClient::send_request(const std::string& path,
                                                                    std::chrono::seconds timeout,
                                                                    const std::string& body) const {
-  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(endpoints_.get_address(gateway_index_)),
-                                         endpoints_.http_port + gateway_index_);
+  const Gateway& gateway = gateways_[gateway_index_];
+  const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(gateway.address), endpoints_.http_port + gateway.index);
   http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, "/api/v1/" + path, 11,
                                            body);
-  request.set(http::field::host, fmt::format("{}:{}", endpoints_.get_address(gateway_index_), endpoint.port()));
+  request.set(http::field::host, fmt::format("{}:{}", gateway.address, endpoint.port()));
   if (!body.empty()) request.set(http::field::authorization, "Bearer " + directory_.load_token());
   request.prepare_payload();
 

@@ -18,12 +18,12 @@ inline constexpr std::string_view kStationName = "station";
 class GatewayClient {
  public:
   /// Selects the first gateway that answers, preferring one that hears `unit_name` or, if that is empty, the most
-  /// units.
+  /// units. Those of the directory's own host come first, because another host's address can serve another plant.
   explicit GatewayClient(const PlantDirectory& directory, const std::string& unit_name = "");
 
   /// The selected gateway's status document, from the construction.
   [[nodiscard]] const nlohmann::json& get_status() const { return status_; }
-  [[nodiscard]] std::string get_console_url() const { return endpoints_.format_url(gateway_index_); }
+  [[nodiscard]] std::string get_console_url() const;
 
   /// `path` is relative to /api/v1/.
   [[nodiscard]] std::string fetch_body(const std::string& path);
@@ -34,18 +34,28 @@ class GatewayClient {
   [[nodiscard]] nlohmann::json write_setpoint(const std::string& unit_name, nlohmann::json request);
 
  private:
+  struct Gateway {
+    int index;
+    std::string address;
+
+    bool operator==(const Gateway&) const = default;
+  };
+
   struct Response {
     unsigned status;
     std::string body;
   };
 
+  [[nodiscard]] std::vector<Gateway> list_gateways() const;
   /// Sends a GET, or a POST if `body` is not empty. Returns nullopt if the selected gateway does not answer.
   [[nodiscard]] std::optional<Response> send_request(const std::string& path, std::chrono::seconds timeout,
                                                      const std::string& body = "") const;
-  void select_next_gateway() { gateway_index_ = (gateway_index_ + 1) % endpoints_.gateway_count; }
+  void select_next_gateway() { gateway_index_ = (gateway_index_ + 1) % static_cast<int>(gateways_.size()); }
 
   PlantDirectory directory_;
   GatewayEndpoints endpoints_;
+  std::vector<Gateway> gateways_;
+  /// Into gateways_.
   int gateway_index_ = 0;
   nlohmann::json status_;
 };

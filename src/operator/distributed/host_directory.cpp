@@ -128,6 +128,7 @@ FrontEndOptions HostDirectory::claim_gateways() {
       continue;
     }
   }
+  store_host_file();
   FrontEndOptions options = front_end_;
   options.endpoints = state_.endpoints;
   return options;
@@ -197,7 +198,13 @@ json HostDirectory::describe_host() const {
   json assignment{placement_.station_hosts, placement_.node_hosts};
   for (const HostAddress& host : std::span(placement_.hosts).first(placement_.get_founder_count()))
     assignment.push_back(host.name);
+  std::map<int, std::string> served_gateways;
+  for (int index = 0; index < state_.endpoints.gateway_count && own_addresses_.at(self_) != INADDR_ANY; ++index) {
+    if (!front_end_.unserved_gateways.contains(index))
+      served_gateways[index] = format_address(own_addresses_.at(self_));
+  }
   return {{"format_version", 1},
+          {"served_gateways", served_gateways},
           {"name", placement_.hosts[self_].name},
           {"assignment_checksum", compute_checksum_text(assignment.dump())},
           {"listen_addresses", listen_addresses_},

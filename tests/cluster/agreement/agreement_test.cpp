@@ -323,5 +323,30 @@ TEST(Agreement, ForeignStateIsNeverMergedAndOnlyAQuorumOfItEndsAHost) {
   }
 }
 
+TEST(Agreement, GroupThatHasOutgrownAHostsRuleEndsItButAStrayHostDoesNot) {
+  const auto is_ended = [](const QuorumRule& own_quorum, QuorumRule foreign_quorum,
+                           const std::vector<HostId>& senders) {
+    Agreement agreement({.quorum = own_quorum,
+                         .incarnation = 7,
+                         .store_state = [](const AcceptorState&) {},
+                         .send_message = [](HostId, const AgreementMessage&) {},
+                         .policy = {.read_identifier = std::hash<std::string_view>(),
+                                    .read_foreign_quorum = [&](std::string_view) { return foreign_quorum; }}},
+                        AcceptorState{{5, "own"}}, 0);
+    const AgreementMessage message{{{9, "foreign"}}, 10, 7, 1, true, ReplicaStatus::kCurrent, true};
+    try {
+      for (const HostId sender : senders) agreement.receive_message(sender, message, 0);
+    } catch (const InputError&) {
+      return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(is_ended({1}, {2}, {1}));
+  EXPECT_TRUE(is_ended({3}, {5}, {2, 3, 4}));
+  EXPECT_FALSE(is_ended({3}, {5}, {3, 4}));
+  EXPECT_FALSE(is_ended({1}, {.host_count = 2, .removed_hosts = 0b01}, {1}));
+  EXPECT_FALSE(is_ended({3}, {2, 1}, {1}));
+}
+
 }  // namespace
 }  // namespace peerex
