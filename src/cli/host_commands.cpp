@@ -27,8 +27,8 @@ json change_hosts(const PlantDirectory& directory, SimulatorCommand command, con
     if (reply.at("is_done") == true) return reply;
   }
   throw std::runtime_error(fmt::format(
-      "no majority has agreed within {} s, or no other host that is not drained can execute the plant. The change can "
-      "still take effect; `peerex status` lists the hosts",
+      "no majority has agreed within {} s, or the hosts that must take over have not caught up or are drained. The "
+      "change can still take effect; `peerex status` lists the hosts",
       kTimeout.count()));
 }
 

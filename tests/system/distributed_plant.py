@@ -22,6 +22,8 @@ from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT
 
 TIMEOUT_S = 120
 LOG_IDENTIFIER_OFFSET = 24
+# A test's hosts may see this many epochs for each start of a host. More show that they pass the plant back and forth.
+MAX_EPOCHS_PER_START = 5
 # The simulator's first host also has a rack and a gateway, so that they are lost together with it.
 SHARES = {
     "a": 'stations = [1]\nracks = [1]\nnodes = ["gateway1"]',
@@ -49,6 +51,7 @@ class Hosts:
         # By host, the variables that are added to its environment.
         self.environments: dict[str, dict[str, str]] = {}
         self.plant_identifiers: set[int] = set()
+        self.max_epoch_count = MAX_EPOCHS_PER_START
         self.addresses = {name: f"127.0.0.{number}" for number, name in enumerate(proxy.shares, 2)}
 
     def list_arguments(self, name: str) -> list[object]:
@@ -68,6 +71,7 @@ class Hosts:
                 self.processes[name] = subprocess.Popen(list(command), stdout=log, stderr=log, start_new_session=True,
                                                         env={**os.environ, **self.environments.get(name, {})})
             self.proxy.process_ids[name] = self.processes[name].pid
+            self.max_epoch_count += MAX_EPOCHS_PER_START
 
     def signal_host(self, name: str, signal_number: int) -> None:
         # The id of a process that has been waited for can already belong to a host of another test.
@@ -157,6 +161,9 @@ def prepare_hosts(shares: dict[str, str], uses_proxy: bool = True) -> Iterator[H
         hosts = Hosts(proxy, uses_proxy)
         try:
             yield hosts
+            for name in shares:
+                epoch_count = read_log(name).count("has its simulator on") if Path(f"{name}.log").exists() else 0
+                assert epoch_count <= hosts.max_epoch_count, f"host {name} has seen {epoch_count} epochs"
         finally:
             for name in list(hosts.processes):
                 hosts.kill_host(name)

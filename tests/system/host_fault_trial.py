@@ -24,7 +24,7 @@ from typing import Any
 from background import is_process_alive, read_process_table, read_replay_events, read_report
 from distributed_clients import (DistributedLoad, advance_plant, compute_replay_digest, connect_clients, stop_plant,
                                  wait_for_redundancy)
-from distributed_plant import TIMEOUT_S, Hosts, prepare_hosts
+from distributed_plant import MAX_EPOCHS_PER_START, TIMEOUT_S, Hosts, prepare_hosts
 from power_loss import drop_unsynced_writes, make_tracking_environment, mark_files_as_synced
 from program import PROGRAM, build_library, run_peerex, wait_until
 from running_plant import SHORT_RECORDS
@@ -234,6 +234,7 @@ def run_trial(hosts: Hosts, fault_names: list[str], seed: int, is_in_dump: bool 
               ) -> dict[str, Any]:
     """Returns a summary, whose `violations` do not depend on the speed of the machine. `late_faults` do."""
     faults = HostFaults(hosts, seed)
+    hosts.max_epoch_count += MAX_EPOCHS_PER_START * len(fault_names)
     hosts.start_hosts(*hosts.addresses)
     load = connect_clients(hosts, seed=seed, **load_options)
     with load.generate_load():

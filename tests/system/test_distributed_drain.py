@@ -48,6 +48,7 @@ def test_plant_leaves_a_lastingly_slow_host():
             hosts.signal_host("a", signal.SIGCONT)
             time.sleep(0.02)
         assert status["run"]["simulator_host"] != "a" and list_drained_hosts(advance_plant(hosts, 100)) == ["a"]
+        hosts.wait_for_status("b", lambda status: list_drained_hosts(status) == [])
 
 
 def test_slow_link_to_a_rack_drains_no_host():

@@ -16,6 +16,7 @@ void add_learner(SharedState& state, HostId host, const HostAddress& address) {
   quorum.removed_hosts.reset(host);
   quorum.learners.set(host);
   state.drained_hosts.erase(host);
+  state.slow_hosts.reset(host);
 }
 
 void request_removal(SharedState& state, HostId host) {
@@ -25,16 +26,16 @@ void request_removal(SharedState& state, HostId host) {
   state.drained_hosts.insert(host);
 }
 
-void advance_transition(SharedState& state, const HostSet& live_hosts, const HostSet& ready_hosts) {
+void advance_transition(SharedState& state, const HostSet& run_holders) {
   QuorumRule quorum = state.quorum;
   if (quorum.changing_hosts.any() || (quorum.learners & state.leaving_hosts).any()) {
     quorum.removed_hosts |= state.leaving_hosts;
     quorum.changing_hosts = quorum.learners = {};
   } else {
-    quorum.changing_hosts = state.leaving_hosts | (quorum.learners & ready_hosts);
+    quorum.changing_hosts = state.leaving_hosts | (quorum.learners & run_holders);
     quorum.learners &= ~quorum.changing_hosts;
   }
-  if (!quorum.is_quorum(live_hosts)) return;
+  if (!quorum.is_quorum(run_holders)) return;
   if (quorum.changing_hosts != state.quorum.changing_hosts) ++quorum.change_count;
   state.leaving_hosts &= ~quorum.removed_hosts;
   state.quorum = quorum;

@@ -17,9 +17,10 @@ void add_learner(SharedState& state, HostId host, const HostAddress& address);
 /// is in transition.
 void request_removal(SharedState& state, HostId host);
 
-/// Takes the next step of a transition, if the `live_hosts` are a quorum afterwards. A learner becomes a voter once it
-/// is one of the `ready_hosts`. Requires that each executor has committed its whole log under state.quorum. If
-/// QuorumRule::change_count has changed, the caller must give each station a new epoch.
-void advance_transition(SharedState& state, const HostSet& live_hosts, const HostSet& ready_hosts);
+/// Takes the next step of a transition, if the `run_holders` are a quorum afterwards. Those are the live hosts that
+/// have caught up with the log and have the present run. A learner becomes a voter once it is one of them. Requires
+/// that each executor has committed its whole log under state.quorum. If QuorumRule::change_count has changed, the
+/// caller must give each station a new epoch.
+void advance_transition(SharedState& state, const HostSet& run_holders);
 
 }  // namespace peerex

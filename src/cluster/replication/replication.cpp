@@ -101,6 +101,7 @@ class Replication::Implementation {
               if (network_ != nullptr) network_->set_hosts(state.added_hosts, state.quorum.removed_hosts);
               return state.quorum;
             },
+        .read_foreign_quorum = [](std::string_view value) { return decode_shared_state(value).quorum; },
         .mismatch_message = options_.mismatch_message,
         .is_stored_state_current =
             stored_state && !file.is_copy() && get_checksum(*stored_state).matches(save_state_bytes(*stored_state))};
@@ -155,15 +156,18 @@ class Replication::Implementation {
     HostReport report{.is_ready = version_ > 0, .missing_hosts = agreement_.find_missing_hosts()};
     for (int station = 0; station < station_count_ && version_ > 0; ++station) update_station(station, report);
     const HostSet live_hosts = find_live_hosts();
+    const std::vector<HostId> reconnected_hosts = find_reconnected_hosts(live_hosts);
     const TimeNs now_ns = read_monotonic_clock_ns();
 
     Lock lock(mutex_);
+    for (const HostId host : reconnected_hosts) assigner_.expire_report(host);
     status_.has_decision = agreement_.get_decision().version > 0;
     status_.quorum = agreement_.get_quorum();
     status_.is_updated = true;
     status_.live_hosts = live_hosts;
     status_.current_hosts = agreement_.find_current_hosts();
     report.cost = status_.costs[self_];
+    report.replica = replica_readiness_;
     report = assigner_.update_report(report, live_hosts, now_ns);
     const std::optional<SharedState> state = assigner_.plan_state(now_ns);
     lock.unlock();
@@ -187,6 +191,17 @@ class Replication::Implementation {
                     !network_->get_status(host).is_connection_unstable;
     }
     return hosts.set(self_);
+  }
+
+  /// Returns the `live_hosts` whose session has changed since the previous call.
+  [[nodiscard]] std::vector<HostId> find_reconnected_hosts(const HostSet& live_hosts) {
+    std::vector<HostId> hosts;
+    for (std::size_t host = 0; host < agreement_.get_quorum().host_count; ++host) {
+      if (!live_hosts[host] || host == self_) continue;
+      const HostSessionId session = network_->get_status(host).session;
+      if (std::exchange(sessions_[host], session) != session) hosts.push_back(host);
+    }
+    return hosts;
   }
 
   void apply_decision() {
@@ -222,10 +237,10 @@ class Replication::Implementation {
         files.emplace_back(options_.directory / name, state.identifier, make_checksum(state.identifier, name));
     }
     if (!state.has_ended) {
-      logs_.open_logs(
-          std::move(files), state.identifier, station_count_,
-          {state.quorum, self_, incarnation_, make_catch_up_options(), state.incarnations.at(self_) == incarnation_},
-          agreement_.get_boot_status());
+      logs_.open_logs(std::move(files), state.identifier, station_count_,
+                      {state.quorum, self_, incarnation_, make_catch_up_options(),
+                       state.incarnations.at(self_) == incarnation_, nullptr, options_.has_client_input},
+                      agreement_.get_boot_status());
     }
     const Lock lock(mutex_);
     stores_ = std::move(stores);
@@ -266,6 +281,7 @@ class Replication::Implementation {
   /// A datagram also reaches the hosts that this one cannot hear. A change is sent reliably too.
   void send_report(const HostReport& report, TimeNs now_ns) {
     sent_report_.cost = report.cost;
+    sent_report_.replica.cycle = report.replica.cycle;
     const bool has_changed = std::exchange(sent_report_, report) != report;
     if (!has_changed && now_ns < next_report_ns_) return;
     next_report_ns_ = now_ns + StationAssigner::kReportIntervalNs;
@@ -355,6 +371,7 @@ class Replication::Implementation {
   Agreement agreement_;
   std::uint64_t version_ = 0;
   std::vector<Epoch> started_epochs_;
+  std::map<HostId, HostSessionId> sessions_;
   HostReport sent_report_;
   TimeNs next_report_ns_ = 0;
 
@@ -363,6 +380,7 @@ class Replication::Implementation {
   StationAssigner assigner_;
   ClusterStatus status_;
   HostSet lost_hosts_;
+  ReplicaReadiness replica_readiness_ = options_.replica_readiness;
   std::exception_ptr error_;
   std::vector<std::unique_ptr<CheckpointStore>> stores_;
 
@@ -390,6 +408,11 @@ QuorumRule Replication::get_quorum() const {
   return implementation_->status_.quorum;
 }
 
+HostSet Replication::get_slow_hosts() const {
+  const Lock lock(implementation_->mutex_);
+  return implementation_->status_.state ? implementation_->status_.state->slow_hosts : HostSet();
+}
+
 Epoch Replication::find_own_epoch(int station) const {
   return implementation_->query_log(station, &ReplicatedLog::get_leading_epoch);
 }
@@ -410,15 +433,32 @@ bool Replication::is_isolated() const {
 }
 
 void Replication::restart_station(int station, Epoch epoch) {
-  const Lock lock(implementation_->mutex_);
-  const std::optional<SharedState>& state = implementation_->status_.state;
-  if (state && state->executors[station].epoch == epoch)
-    implementation_->assigner_.request_handover(station, implementation_->self_);
+  // The log may have uncommitted entries of this epoch, which a second execution would not know. The control thread
+  // then asks for a new epoch until it has one.
+  implementation_->logs_.update_log(station, [&](ReplicatedLog& log) {
+    if (log.get_started_epoch() == epoch) log.stop_epoch();
+  });
 }
 
 void Replication::request_handover(int station, HostId host) {
   const Lock lock(implementation_->mutex_);
   implementation_->assigner_.request_handover(station, host);
+}
+
+bool Replication::yield_station(int station) {
+  const Lock lock(implementation_->mutex_);
+  return implementation_->assigner_.yield_station(station);
+}
+
+bool Replication::replace_executor(int station, bool is_slow) {
+  const Lock lock(implementation_->mutex_);
+  return implementation_->assigner_.replace_executor(station, is_slow);
+}
+
+std::vector<HostId> Replication::list_successors(int station) const {
+  const Lock lock(implementation_->mutex_);
+  return implementation_->status_.state ? implementation_->assigner_.rank_successors(station, true)
+                                        : std::vector<HostId>();
 }
 
 void Replication::leave_slow_host(int station) {
@@ -447,6 +487,11 @@ void Replication::declare_lost_hosts(const HostSet& hosts) {
 void Replication::set_host_cost(double cost) {
   const Lock lock(implementation_->mutex_);
   implementation_->status_.costs[implementation_->self_] = cost;
+}
+
+void Replication::set_replica_readiness(const ReplicaReadiness& readiness) {
+  const Lock lock(implementation_->mutex_);
+  implementation_->replica_readiness_ = readiness;
 }
 
 std::optional<LogPoint> Replication::append_entries(int station, Epoch epoch, std::vector<std::string> entries,
@@ -478,10 +523,19 @@ bool Replication::has_gap_since(int station, std::uint64_t index) const {
 
 TimeNs Replication::get_commit_time_ns() const { return implementation_->logs_.get_commit_time_ns(); }
 
+std::optional<StationExecutor> Replication::find_log_executor(int station) const {
+  Lock lock(implementation_->mutex_);
+  if (!implementation_->status_.state) return std::nullopt;
+  const StationExecutor executor = implementation_->status_.state->executors[station];
+  lock.unlock();
+  const bool agrees =
+      implementation_->query_log(station, &ReplicatedLog::has_caught_up) && get_log_epoch(station) == executor.epoch;
+  return agrees ? std::optional(executor) : std::nullopt;
+}
+
 bool Replication::is_log_current(int station) const {
   const std::optional<StationExecutor> executor = find_executor(station);
-  return executor && implementation_->query_log(station, &ReplicatedLog::has_caught_up) &&
-         get_log_epoch(station) == executor->epoch;
+  return executor && executor == find_log_executor(station);
 }
 
 std::optional<LogSlice> Replication::read_log(int station, LogPoint known, TimeNs timeout_ns) const {

@@ -5,6 +5,7 @@
 
 #include "cluster/link/host_network.h"
 #include "cluster/replication/checkpoint_info.h"
+#include "cluster/replication/replica_readiness.h"
 #include "cluster/replication/shared_state.h"
 
 namespace peerex {
@@ -21,6 +22,10 @@ struct ReplicationOptions {
   /// Set it if the logs have inputs that clients were confirmed. A stored state then counts as current only if its
   /// VolatileChecksum matches, and missing ones need declare_lost_hosts(). See CatchUp.
   bool has_confirmed_inputs = false;
+  /// See LogOptions.
+  std::function<bool(std::string_view entry)> has_client_input{};
+  /// Until the first set_replica_readiness().
+  ReplicaReadiness replica_readiness{};
   /// How many other hosts copy each checkpoint of a station: those that would take it over first.
   int standby_count = 1;
   /// Whether a host deletes the log behind its checkpoints. If so, one that lags fetches a checkpoint before it votes.
@@ -67,6 +72,8 @@ class Replication {
   [[nodiscard]] ClusterStatus get_status() const;
   /// Returns ClusterStatus::quorum, also after an error.
   [[nodiscard]] QuorumRule get_quorum() const;
+  /// Returns SharedState::slow_hosts, also after an error.
+  [[nodiscard]] HostSet get_slow_hosts() const;
   /// Returns the epoch under which this host must execute `station`, or 0. The log is then committed to its end. When
   /// the result changes, the execution must stop.
   [[nodiscard]] Epoch find_own_epoch(int station) const;
@@ -74,16 +81,27 @@ class Replication {
   [[nodiscard]] std::optional<StationExecutor> find_executor(int station) const;
   /// Returns whether this host does not hear a majority, or a majority does not hear it.
   [[nodiscard]] bool is_isolated() const;
-  /// The execution has ended on this host, which then gets a new epoch. Does nothing if `epoch` is not its own.
+  /// The execution has ended on this host. That ends `epoch` at once, and this host gets a new one. Does nothing if
+  /// `epoch` is not its own.
   void restart_station(int station, Epoch epoch);
-  /// Moves the station to `host`, if that is alive.
+  /// Moves the station to `host` once that can execute, unless that takes ten failure timeouts or the epoch changes.
   void request_handover(int station, HostId host);
+  /// Moves a station of this host to the first of list_successors(), if that has a replica or has finished a run.
+  /// Returns whether it has. A host that is drained, or whose replica is far behind, moves its station without this
+  /// call.
+  bool yield_station(int station);
+  /// Moves a station from another host, which has stalled or `is_slow`, to this one. A slow one is replaced only by a
+  /// ready host that is neither drained nor slow, and joins SharedState::slow_hosts. Returns whether this host will
+  /// try.
+  bool replace_executor(int station, bool is_slow);
+  /// See StationAssigner::rank_successors().
+  [[nodiscard]] std::vector<HostId> list_successors(int station) const;
   /// Moves a station of this host to one that has none and is not drained, if there is one. With its last station,
   /// this host is drained.
   void leave_slow_host(int station);
   /// Proposes `change` until it is agreed or leaves the state as it is. It runs on another thread, any number of times,
-  /// and may set drained_hosts, has_ended and user_value or use membership.h, but call no function of this object. It
-  /// replaces a pending change of this host.
+  /// and may set drained_hosts, slow_hosts, has_ended and user_value or use membership.h, but call no function of this
+  /// object. It replaces a pending change of this host.
   void request_change(std::function<void(SharedState&)> change);
   /// Returns the hosts without whose disks some live host cannot catch up.
   [[nodiscard]] HostSet find_missing_hosts() const;
@@ -91,6 +109,7 @@ class Replication {
   void declare_lost_hosts(const HostSet& hosts);
   /// Orders the hosts that could equally take a station over; the lowest is first.
   void set_host_cost(double cost);
+  void set_replica_readiness(const ReplicaReadiness& readiness);
 
   // The log.
 
@@ -108,6 +127,8 @@ class Replication {
 
   /// Returns the average wall time from append_entries() to the commit.
   [[nodiscard]] TimeNs get_commit_time_ns() const;
+  /// Returns the agreed executor, even an unheard one, if this host's log is known to agree with that one's.
+  [[nodiscard]] std::optional<StationExecutor> find_log_executor(int station) const;
   /// Returns whether this host's log is known to agree with that of the present executor.
   [[nodiscard]] bool is_log_current(int station) const;
   /// On any host: returns the committed entries from known.index on, once the commit is beyond `known` or after

@@ -32,8 +32,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationExecutor, epoch, host, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostAddress, name, address, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QuorumRule, host_count, tie_breaker, learners, removed_hosts, changing_hosts,
                                    change_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedState, identifier, executors, incarnations, quorum, added_hosts, leaving_hosts,
-                                   drained_hosts, has_ended, user_value, lineage)
+// A stored state can lack slow_hosts.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SharedState, identifier, executors, incarnations, quorum, added_hosts,
+                                                leaving_hosts, drained_hosts, has_ended, user_value, lineage,
+                                                slow_hosts)
 
 std::string encode_shared_state(const SharedState& state) { return encode_msgpack(state); }
 

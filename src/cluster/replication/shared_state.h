@@ -38,6 +38,8 @@ struct SharedState {
   std::string user_value;
   /// The checksums of the newest earlier values, oldest first.
   std::vector<std::uint64_t> lineage;
+  /// These have lost a station for being slow, and rank like drained hosts until their replicas keep up again.
+  HostSet slow_hosts{};
 
   bool operator==(const SharedState&) const = default;
 };

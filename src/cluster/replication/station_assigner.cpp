@@ -14,9 +14,22 @@ void StationAssigner::set_state(SharedState state) {
   state_ = std::move(state);
 }
 
+void StationAssigner::expire_report(HostId host) {
+  const auto report = reports_.find(host);
+  if (report == reports_.end()) return;
+  report->second.is_ready = false;
+  report->second.replica = {.is_ready = false};
+}
+
 const HostReport& StationAssigner::update_report(HostReport report, const HostSet& live_hosts, TimeNs now_ns) {
   live_hosts_ = live_hosts;
+  now_ns_ = now_ns;
+  if (!state_ || !state_->slow_hosts[options_.self] || !report.replica.is_ready) slow_mark_start_ns_ = now_ns;
   report.incarnation = options_.incarnation;
+  report.identifier = state_ ? state_->identifier : 0;
+  for (const auto& [host, other] : reports_) {
+    if (!live_hosts[host] || (state_ && other.identifier != report.identifier)) expire_report(host);
+  }
   report.checkpoints.resize(options_.station_hosts.size());
   // A host that has just booted has not had the time to hear the others.
   for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
@@ -39,14 +52,38 @@ std::optional<SharedState> StationAssigner::plan_state(TimeNs now_ns) {
 }
 
 void StationAssigner::request_handover(int station, HostId host) {
-  if (state_) handovers_[station] = {host};
+  if (!state_) return;
+  const auto report = reports_.find(host);
+  handovers_[station] = {host, report == reports_.end() ? 0 : report->second.incarnation,
+                         now_ns_ + kHandoverTimeoutCount * options_.failure_timeout_ns};
+}
+
+bool StationAssigner::yield_station(int station) {
+  if (!state_ || state_->executors[station].host != options_.self) return false;
+  const std::vector<HostId> hosts = rank_successors(station, true);
+  if (hosts.empty()) return false;
+  const ReplicaReadiness& replica = reports_.at(hosts.front()).replica;
+  if (replica.start_index == 0 && replica.finished_run_number == 0) return false;
+  request_handover(station, hosts.front());
+  return true;
+}
+
+bool StationAssigner::replace_executor(int station, bool is_slow) {
+  const HostId self = options_.self;
+  if (!state_ || state_->executors[station].host == self || !can_execute(self)) return false;
+  if (is_slow && (is_avoided(self) || !reports_.at(self).replica.is_ready)) return false;
+  request_handover(station, self);
+  // Without the mark, a drained host would return the station at once.
+  handovers_[station].marks_executor_slow = is_slow || state_->drained_hosts.contains(self);
+  return true;
 }
 
 void StationAssigner::leave_slow_host(int station) {
   if (!state_ || state_->executors[station].host != options_.self) return;
   const std::vector<HostId> hosts = rank_successors(station, true);
-  if (!hosts.empty() && count_stations(hosts.front()) == 0 && !state_->drained_hosts.contains(hosts.front()))
-    handovers_[station] = {hosts.front(), count_stations(options_.self) == 1};
+  if (hosts.empty() || count_stations(hosts.front()) != 0 || is_avoided(hosts.front())) return;
+  request_handover(station, hosts.front());
+  handovers_[station].drains_executor = count_stations(options_.self) == 1;
 }
 
 SharedState StationAssigner::plan_own_changes() {
@@ -57,18 +94,22 @@ SharedState StationAssigner::plan_own_changes() {
   if (state != state_) return state;
   change_ = nullptr;
   state.incarnations[self] = options_.incarnation;
-  std::erase_if(handovers_, [&](const auto& entry) { return !can_execute(entry.second.host); });
+  if (now_ns_ - slow_mark_start_ns_ >= kSlowMarkTimeoutNs) state.slow_hosts.reset(self);
+  std::erase_if(handovers_, [&](const auto& entry) {
+    const Handover& handover = entry.second;
+    if (handover.incarnation != 0 && handover.incarnation != reports_.at(handover.host).incarnation) return true;
+    return !can_execute(handover.host) && now_ns_ >= handover.deadline_ns;
+  });
   for (int station = 0; station < std::ssize(state.executors); ++station) {
     const StationExecutor& executor = state_->executors[station];
     std::optional<HostId> host;
     if (executor.host == self && executor.incarnation != options_.incarnation && can_execute(self)) host = self;
-    if (executor.host == self && state.drained_hosts.contains(self)) {
-      const std::vector<HostId> hosts = rank_successors(station, true);
-      if (!hosts.empty() && !state.drained_hosts.contains(hosts.front())) host = hosts.front();
-    }
-    if (const auto handover = handovers_.find(station); handover != handovers_.end()) {
+    if (const std::optional<HostId> successor = find_better_executor(station)) host = successor;
+    if (const auto handover = handovers_.find(station);
+        handover != handovers_.end() && can_execute(handover->second.host)) {
       host = handover->second.host;
       if (handover->second.drains_executor) state.drained_hosts.insert(executor.host);
+      if (handover->second.marks_executor_slow) state.slow_hosts.set(executor.host);
     }
     if (host) assign_station(state, station, *host);
     // The rank of the other hosts has changed.
@@ -77,17 +118,44 @@ SharedState StationAssigner::plan_own_changes() {
   return state;
 }
 
+std::optional<HostId> StationAssigner::find_better_executor(int station) const {
+  const HostId self = options_.self;
+  if (state_->executors[station].host != self) return std::nullopt;
+  const std::vector<HostId> hosts = rank_successors(station, true);
+  if (hosts.empty()) return std::nullopt;
+  const HostReport& own = reports_.at(self);
+  const ReplicaReadiness& other = reports_.at(hosts.front()).replica;
+  const bool lacks_run = own.checkpoints[station].value_or(CheckpointInfo()).log_index < other.start_index;
+  // A replica that has yet to compute its first cycle can be close.
+  const bool lags = !own.replica.is_ready && own.replica.start_index == other.start_index && other.start_index != 0 &&
+                    own.replica.cycle != 0 && own.replica.cycle + ReplicaReadiness::kMaxLagCycleCount < other.cycle;
+  const bool is_drained =
+      state_->leaving_hosts[self] || (state_->drained_hosts.contains(self) && !is_avoided(hosts.front()));
+  return lacks_run || lags || (is_drained && other.is_ready) ? std::optional(hosts.front()) : std::nullopt;
+}
+
+HostSet StationAssigner::find_run_holders() const {
+  std::uint64_t start_index = 0;
+  for (const auto& [host, report] : reports_) {
+    if (live_hosts_[host]) start_index = std::max(start_index, report.replica.start_index);
+  }
+  HostSet hosts;
+  for (const auto& [host, report] : reports_) {
+    hosts[host] = live_hosts_[host] && report.is_ready && report.replica.start_index == start_index &&
+                  std::ranges::count(report.checkpoints, std::optional<CheckpointInfo>()) == 0;
+  }
+  return hosts;
+}
+
 SharedState StationAssigner::plan_transition() {
   SharedState state = *state_;
   if (find_hosts_in_transition(state).none() || state.leaving_hosts[options_.self]) return state;
   for (int station = 0; station < std::ssize(state.executors); ++station) {
     if (leading_epochs_[station] != state.executors[station].epoch) return state;
   }
-  HostSet ready_hosts;
-  for (const auto& [host, report] : reports_)
-    ready_hosts[host] = live_hosts_[host] && report.is_ready &&
-                        std::ranges::count(report.checkpoints, std::optional<CheckpointInfo>()) == 0;
-  advance_transition(state, live_hosts_, ready_hosts);
+  // Only then is the newest replica that of the present run.
+  if (!reports_.at(options_.self).replica.is_ready) return state;
+  advance_transition(state, find_run_holders());
   if (state.quorum.change_count == state_->quorum.change_count) return state;
   for (int station = 0; station < std::ssize(state.executors); ++station) assign_station(state, station, options_.self);
   return state;
@@ -145,6 +213,10 @@ bool StationAssigner::can_execute(HostId host) const {
   return report != reports_.end() && report->second.is_ready && (live_hosts_ & options_.quorum.get_all_hosts())[host];
 }
 
+bool StationAssigner::is_avoided(HostId host) const {
+  return state_->drained_hosts.contains(host) || state_->slow_hosts[host];
+}
+
 std::ptrdiff_t StationAssigner::count_stations(HostId host) const {
   return std::ranges::count(state_->executors, host, &StationExecutor::host);
 }
@@ -157,8 +229,13 @@ std::vector<HostId> StationAssigner::rank_successors(int station, bool uses_cost
   }
   std::ranges::sort(hosts, {}, [&](HostId host) {
     const HostReport& report = reports_.at(host);
-    return std::tuple(state_->drained_hosts.contains(host), count_stations(host), !report.checkpoints[station],
+    return std::tuple(state_->leaving_hosts[host], is_avoided(host), count_stations(host), !report.checkpoints[station],
                       uses_cost ? report.cost : 0, host < executor, host);
+  });
+  // Ready replicas are equal. Of the others, the one that has come furthest needs the least time.
+  std::ranges::stable_sort(hosts, std::greater(), [&](HostId host) {
+    const ReplicaReadiness& replica = reports_.at(host).replica;
+    return std::pair(replica.is_ready, (replica.is_ready ? ReplicaReadiness() : replica).get_position());
   });
   return hosts;
 }

@@ -37,7 +37,7 @@ void reject_second_transition(const PlantView& plant) {
 bool drain_host(const PlantView& plant, HostId host, bool is_drained) {
   if (plant.state.quorum.removed_hosts[host] || plant.state.leaving_hosts[host])
     throw InputError("host {} has been removed", plant.placement.hosts[host].name);
-  if (plant.state.drained_hosts.contains(host) == is_drained) {
+  if (plant.state.drained_hosts.contains(host) == is_drained && (is_drained || !plant.state.slow_hosts[host])) {
     return !is_drained || (plant.state.executors[0].host != host && plant.executor_report &&
                            plant.executor_report->drained_hosts.contains(host));
   }
@@ -45,6 +45,7 @@ bool drain_host(const PlantView& plant, HostId host, bool is_drained) {
   plant.replication.request_change([host, is_drained](SharedState& state) {
     if (state.quorum.removed_hosts[host] || state.leaving_hosts[host]) return;
     state.drained_hosts.erase(host);
+    state.slow_hosts.reset(host);
     if (is_drained) state.drained_hosts.insert(host);
   });
   return false;

@@ -50,7 +50,9 @@ void HostMonitor::set_progress(ReplicaProgress progress, bool is_urgent) {
 
 std::map<HostId, ReplicaReport> HostMonitor::list_reports() const {
   const std::scoped_lock lock(mutex_);
-  return reports_;
+  std::map<HostId, ReplicaReport> reports = reports_;
+  std::erase_if(reports, [this](const auto& entry) { return is_foreign(entry.second); });
+  return reports;
 }
 
 std::map<HostId, ReplicaReport> HostMonitor::list_live_reports() const {
@@ -61,13 +63,32 @@ std::map<HostId, ReplicaReport> HostMonitor::list_live_reports() const {
   return reports;
 }
 
+std::map<HostId, ReplicaReport> HostMonitor::list_agreeing_reports() const {
+  std::map<HostId, ReplicaReport> reports = list_live_reports();
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(reports, [this](const auto& entry) {
+    return entry.first != network_.get_own_id() && !has_agreeing_log(entry.second);
+  });
+  return reports;
+}
+
+bool HostMonitor::is_foreign(const ReplicaReport& report) const {
+  const std::uint64_t identifier = reports_.at(network_.get_own_id()).plant_identifier;
+  return identifier != 0 && report.plant_identifier != 0 && report.plant_identifier != identifier;
+}
+
+bool HostMonitor::has_agreeing_log(const ReplicaReport& report) const {
+  // An executor's incarnation is random, so it also identifies the plant.
+  return report.log_executor && report.log_executor == reports_.at(network_.get_own_id()).log_executor;
+}
+
 ReplicaProgress HostMonitor::wait_for_progress(std::uint64_t start_index, Cycle cycle, TimeNs timeout_ns) const {
   ReplicaProgress progress;
   std::unique_lock lock(mutex_);
   change_.wait_for(lock, std::chrono::nanoseconds(timeout_ns), [&] {
     for (const auto& [host, report] : reports_) {
       const bool is_peer = host != network_.get_own_id() && report.progress_start_index == start_index;
-      if (is_peer && report.progress.cycle > progress.cycle) progress = report.progress;
+      if (is_peer && has_agreeing_log(report) && report.progress.cycle > progress.cycle) progress = report.progress;
     }
     return progress.cycle > cycle;
   });
@@ -127,6 +148,11 @@ void HostMonitor::run_thread(const std::stop_token& stop) {
     PlantMessage message;
     load_state_bytes(received->content, message);
     if (auto* const request = std::get_if<ForwardedRequest>(&message)) {
+      std::unique_lock lock(mutex_);
+      // A sender has reported its plant on the same session.
+      const auto report = reports_.find(received->sender);
+      if (report != reports_.end() && is_foreign(report->second)) continue;
+      lock.unlock();
       queue_request(std::move(*request));
       continue;
     }

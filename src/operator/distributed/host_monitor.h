@@ -6,8 +6,9 @@
 #include <set>
 #include <thread>
 
+#include "checker/result.h"
 #include "cluster/link/host_network.h"
-#include "cluster/log/log_types.h"
+#include "cluster/replication/shared_state.h"
 #include "operator/distributed/input_entry.h"
 
 namespace peerex {
@@ -18,11 +19,17 @@ struct ReplicaProgress {
   std::uint64_t log_index = 0;
   /// Of a follower: the cycles that it could have computed, beyond its next segment.
   Cycle lag_cycle_count = 0;
+  /// The wall time that the replica has spent in segments. That of a follower includes no wait.
+  TimeNs compute_time_ns = 0;
 };
 
 /// What a host tells the others.
 struct ReplicaReport {
   BootId boot_id = 0;
+  /// SharedState::identifier, or 0 until the host has joined a plant.
+  std::uint64_t plant_identifier = 0;
+  /// The last result of Replication::find_log_executor(). A host with another one may be on a lost branch of the log.
+  std::optional<StationExecutor> log_executor;
   /// No run has reached this cycle, as far as the host's directory shows.
   Cycle cycle_limit = 0;
   /// The log index at which the run of its running replica starts, or 0.
@@ -38,11 +45,14 @@ struct ReplicaReport {
   TimeNs log_wait_ns = 0;
   /// Counts the intervals in which it has waited for a rack. It ends such a wait itself.
   std::uint64_t rack_wait_count = 0;
-  /// The best speed that its replica has had as the executor; see SpeedMonitor.
-  double best_speed = 0;
   /// RunEnd::number and is_reported, or 0 and false.
   std::uint64_t finished_run_number = 0;
   bool is_verdict_reported = false;
+  /// Once a stop has ended its run: whether `peerex down` waits for this host, the verdict, and the stopped processes
+  /// that have yet to finish.
+  bool has_stop_client = false;
+  Verdict verdict = Verdict::kNoVerdict;
+  std::vector<BootId> awaited_boots;
   /// In network byte order: its --address, or 0; and its own address as it knows it.
   std::uint32_t listen_address = 0;
   std::uint32_t own_address = 0;
@@ -69,12 +79,14 @@ class HostMonitor {
   void update_report(const std::function<void(ReplicaReport&)>& change);
   /// Sets the progress in this host's report. Unless `is_urgent`, it leaves with the next periodic one.
   void set_progress(ReplicaProgress progress, bool is_urgent);
-  /// Returns the newest report of each host that has been heard, this one included.
+  /// Returns the newest report of each host that has been heard, this one included, except those of another plant.
   [[nodiscard]] std::map<HostId, ReplicaReport> list_reports() const;
   /// Likewise, without the hosts that have failed.
   [[nodiscard]] std::map<HostId, ReplicaReport> list_live_reports() const;
-  /// Returns the greatest progress of another host in the run that starts at `start_index`, once that is beyond `cycle`
-  /// or after `timeout_ns`.
+  /// Likewise, with only the hosts whose log is known to agree with this one's.
+  [[nodiscard]] std::map<HostId, ReplicaReport> list_agreeing_reports() const;
+  /// Returns the greatest progress in the run that starts at `start_index`, of another host whose log agrees with this
+  /// one's, once that is beyond `cycle` or after `timeout_ns`.
   [[nodiscard]] ReplicaProgress wait_for_progress(std::uint64_t start_index, Cycle cycle, TimeNs timeout_ns) const;
 
   /// Converts this host's monotonic time into the lowest that `host` can then have, so that no deadline is extended.
@@ -90,6 +102,9 @@ class HostMonitor {
   /// A datagram is cheaper, but a firewall may pass only the session.
   void send_report(bool uses_session);
   void queue_request(ForwardedRequest request);
+  /// These two require mutex_.
+  [[nodiscard]] bool is_foreign(const ReplicaReport& report) const;
+  [[nodiscard]] bool has_agreeing_log(const ReplicaReport& report) const;
 
   HostNetwork& network_;
   BootId boot_id_;

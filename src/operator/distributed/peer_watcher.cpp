@@ -13,8 +13,7 @@ namespace {
 constexpr TimeNs kWaitReportDelayNs = 4 * kSecond;
 /// Keeps the followers from asking for the plant at the same time.
 constexpr TimeNs kStallRankDelayNs = 100 * kMillisecond;
-/// Replication::set_host_cost() of a host whose replica is absent or far behind. A rack's loss costs its nodes too.
-constexpr double kUnreadyCost = 2;
+/// Replication::set_host_cost() of a host with a rack, whose loss costs its nodes too.
 constexpr double kRackCost = 1;
 
 }  // namespace
@@ -27,17 +26,21 @@ PeerWatcher::PeerWatcher(const Parts& parts)
     : parts_(parts),
       placement_(parts.host.get_placement()),
       self_(parts.host.get_own_id()),
+      has_racks_(std::ranges::any_of(parts.host.list_rack_hosts(),
+                                     [this](HostId host) { return host != placement_.station_hosts[0]; })),
       poll_time_ns_(read_monotonic_clock_ns()),
-      service_time_ns_(poll_time_ns_) {}
+      service_time_ns_(poll_time_ns_) {
+  parts_.replication.set_host_cost(parts_.host.has_rack() ? kRackCost : 0);
+}
 
 void PeerWatcher::poll_peers() {
   const TimeNs now_ns = read_monotonic_clock_ns();
+  report_readiness();
   update_addresses();
   replace_stalled_executor(now_ns);
+  replace_slow_executor(now_ns);
   update_executor_link();
   report_blocked_datagrams();
-  parts_.replication.set_host_cost((parts_.router.is_replica_current() ? 0 : kUnreadyCost) +
-                                   (parts_.host.has_rack() ? kRackCost : 0));
   if (parts_.router.is_serving()) service_time_ns_ = now_ns;
   if (now_ns > service_time_ns_ + kWaitReportDelayNs) report_wait(now_ns);
 }
@@ -51,6 +54,22 @@ bool PeerWatcher::update_addresses() {
       log_host_message(fmt::format("the gateways are now at {}", fmt::join(*addresses, ", ")));
   });
   return std::ranges::all_of(parts_.host.list_gateway_hosts(), [&](HostId host) { return reports.contains(host); });
+}
+
+void PeerWatcher::report_readiness() {
+  if (const auto executor = parts_.replication.find_log_executor(0); executor && executor != log_executor_) {
+    log_executor_ = executor;
+    parts_.monitor.update_report([&](ReplicaReport& report) { report.log_executor = executor; });
+  }
+  const std::map<HostId, ReplicaReport> reports = parts_.monitor.list_agreeing_reports();
+  const ReplicaReport& own = reports.at(self_);
+  const auto ready_limit =
+      std::pair(own.replica_start_index, own.progress.cycle + ReplicaReadiness::kMaxReadyLagCycleCount);
+  const bool lags = std::ranges::any_of(std::views::values(reports), [&](const ReplicaReport& report) {
+    return std::pair(report.progress_start_index, report.progress.cycle) > ready_limit;
+  });
+  parts_.replication.set_replica_readiness({parts_.router.is_replica_current() && !lags, own.replica_start_index,
+                                            own.finished_run_number, own.progress.cycle});
 }
 
 void PeerWatcher::replace_stalled_executor(TimeNs now_ns) {
@@ -73,12 +92,47 @@ void PeerWatcher::replace_stalled_executor(TimeNs now_ns) {
   const bool has_slept = now_ns - std::exchange(poll_time_ns_, now_ns) > placement_.failure_timeout_ns;
   if (has_changed || has_slept || !executor || executor->host == self_ || !parts_.router.is_replica_current()) {
     stall_start_ns_ = now_ns;
-  } else if (now_ns - stall_start_ns_ > stall_timeout_ns_ + self_ * kStallRankDelayNs) {
+  } else if (now_ns - stall_start_ns_ > stall_timeout_ns_) {
+    const std::vector<HostId> successors = parts_.replication.list_successors(0);
+    const std::ptrdiff_t rank = std::ranges::find(successors, self_) - successors.begin();
+    if (now_ns - stall_start_ns_ <= stall_timeout_ns_ + rank * kStallRankDelayNs) return;
     log_host_message(fmt::format("the plant has stalled on host {}", parts_.network.get_host_name(executor->host)));
-    parts_.replication.request_handover(0, self_);
+    parts_.replication.replace_executor(0, false);
     // Every host may need this long.
     stall_timeout_ns_ *= 2;
     stall_start_ns_ = now_ns;
+  }
+}
+
+void PeerWatcher::replace_slow_executor(TimeNs now_ns) {
+  // Racks set the speed by their number and their links, which another executor would not change.
+  if (has_racks_) return;
+  const std::optional<StationExecutor> executor = parts_.replication.find_executor(0);
+  const std::map<HostId, ReplicaReport> reports = parts_.monitor.list_agreeing_reports();
+  const ReplicaReport& own = reports.at(self_);
+  const ReplicaReport previous = std::exchange(monitored_report_, own);
+  const HostSet slow_hosts = parts_.replication.get_slow_hosts();
+  // If the successor of a slow host is no faster, the best speed is that of a lighter load.
+  if ((slow_hosts & ~std::exchange(slow_hosts_, slow_hosts)).any() ||
+      own.progress_start_index != previous.progress_start_index)
+    speed_monitor_ = {};
+  const auto report = executor ? reports.find(executor->host) : reports.end();
+  if (std::exchange(monitored_executor_, executor) != executor || report == reports.end() || report->first == self_ ||
+      report->second.executed_epoch != executor->epoch || !parts_.router.is_replica_current() ||
+      own.progress.compute_time_ns < previous.progress.compute_time_ns)
+    return speed_monitor_.restart_windows();
+
+  const Cycle cycle = report->second.progress.cycle;
+  const bool is_limited = std::ranges::any_of(std::views::values(reports), [&](const ReplicaReport& follower) {
+    return follower.replica_start_index == own.replica_start_index && limits_speed(cycle - follower.progress.cycle);
+  });
+  const double speed = parts_.options.simulation.speed;
+  const double cycle_time_s = to_seconds(from_us(parts_.host.get_scenario().plant.timing.cycle_us));
+  if (speed_monitor_.add_sample({now_ns, cycle, own.progress.cycle, own.progress.compute_time_ns,
+                                 (is_limited ? std::min(speed, 1.0) : speed) / cycle_time_s}) &&
+      parts_.replication.replace_executor(0, true)) {
+    log_host_message(fmt::format("the plant is lastingly slow on host {}, and its load does not explain that",
+                                 parts_.network.get_host_name(executor->host)));
   }
 }
 

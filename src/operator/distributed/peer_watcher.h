@@ -3,6 +3,7 @@
 #include "cluster/agreement/quorum.h"
 #include "operator/distributed/host_directory.h"
 #include "operator/distributed/request_router.h"
+#include "operator/distributed/speed_monitor.h"
 
 namespace peerex {
 
@@ -34,8 +35,12 @@ class PeerWatcher {
   bool update_addresses();
 
  private:
+  /// Tells the other hosts which log this one has, and how soon it could execute the plant.
+  void report_readiness();
   /// Takes the plant over from a host that is alive but does not advance it, as when its disk hangs.
   void replace_stalled_executor(TimeNs now_ns);
+  /// Takes the plant over from a host that computes it much more slowly than this one could.
+  void replace_slow_executor(TimeNs now_ns);
   /// Has this host's gateways forward requests while its replica is over one poll behind the executor.
   void update_executor_link();
   void report_blocked_datagrams();
@@ -44,6 +49,7 @@ class PeerWatcher {
   Parts parts_;
   const Placement& placement_;
   HostId self_;
+  bool has_racks_;
   TimeNs poll_time_ns_;
   /// When this host last served clients, or saw the plant advance.
   TimeNs service_time_ns_;
@@ -51,6 +57,7 @@ class PeerWatcher {
   /// When wait_message_ is logged unless it has changed.
   TimeNs wait_message_time_ns_ = kNever;
   HostSet blocked_hosts_;
+  std::optional<StationExecutor> log_executor_;
   /// The executor's progress at the previous poll.
   Cycle executor_cycle_ = kNoCycle;
   /// The plant has been at this cycle, under this executor, since stall_start_ns_.
@@ -59,6 +66,11 @@ class PeerWatcher {
   std::uint64_t rack_wait_count_ = 0;
   TimeNs stall_start_ns_ = 0;
   TimeNs stall_timeout_ns_ = 0;
+  SpeedMonitor speed_monitor_;
+  /// At the previous call of replace_slow_executor().
+  std::optional<StationExecutor> monitored_executor_;
+  ReplicaReport monitored_report_;
+  HostSet slow_hosts_;
 };
 
 }  // namespace peerex

@@ -8,6 +8,7 @@
 #include "operator/distributed/legacy_share.h"
 #include "operator/distributed/peer_watcher.h"
 #include "operator/distributed/station_replica.h"
+#include "operator/distributed/stop_coordinator.h"
 #include "operator/runner/cycle_marker.h"
 #include "operator/runner/setpoint_stores.h"
 #include "report/report.h"
@@ -29,6 +30,14 @@ constexpr int kMaxDamageCount = 10;
 /// Ends this host's part while the plant may continue.
 struct HostExit : std::exception {};
 
+/// Returns whether the log entry has a request other than a read.
+bool has_client_input(std::string_view entry) {
+  return std::ranges::any_of(decode_entry(entry).inputs.requests, [](const LoggedRequest& request) {
+    return !request.packet.empty() &&
+           json::parse(request.packet)["command"] != get_name(SimulatorCommand::kSynchronize);
+  });
+}
+
 class PlantHost {
  public:
   PlantHost(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run)
@@ -42,16 +51,23 @@ class PlantHost {
         run_(run),
         network_(placement_, self_, host.describe_plant()),
         monitor_(network_, host.make_report()),
-        replication_(placement_, &network_,
-                     {.directory = directory_.get_state_directory() / "replication",
-                      .subject = "up",
-                      .mismatch_message =
-                          fmt::format("directory {} belongs to another plant than that of the other hosts, or "
-                                      "to a lost branch of it; move it aside, because its replay.toml and records may "
-                                      "be the only copy, and start this host with an empty directory",
-                                      directory_.get_path().string()),
-                      .has_confirmed_inputs = true,
-                      .standby_count = 0}),
+        replication_(
+            placement_, &network_,
+            {.directory = directory_.get_state_directory() / "replication",
+             .subject = "up",
+             .mismatch_message =
+                 fmt::format("directory {} belongs to another plant than that of the other hosts, or "
+                             "to a lost branch of it; move it aside, because its replay.toml and records may "
+                             "be the only copy, and start this host with an empty directory",
+                             directory_.get_path().string()),
+             .has_confirmed_inputs = true,
+             .has_client_input = has_client_input,
+             .replica_readiness = {.is_ready = false},
+             .standby_count = 0,
+             .on_join =
+                 [this](const SharedState& state) {
+                   monitor_.update_report([&](ReplicaReport& report) { report.plant_identifier = state.identifier; });
+                 }}),
         router_(host.get_control_listener(), network_, replication_, monitor_,
                 host.get_front_end_options().log_timeout->count()),
         legacy_share_(host, network_) {}
@@ -60,28 +76,35 @@ class PlantHost {
   std::optional<Verdict> run_until_stopped(const ReadyFunction& on_ready) {
     const std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this, on_ready));
     try {
-      while (!verdict_) {
+      while (!finished_run_) {
         poll_host();
         if (!advance_host()) std::this_thread::sleep_for(kPollInterval);
       }
     } catch (const HostExit&) {
-      leave_plant();
-      return std::nullopt;
+      const std::optional<Verdict> verdict = stop_.find_peer_verdict();
+      if (verdict)
+        log_host_message("the plant has stopped before this host has caught up, so its files are incomplete");
+      if (!verdict) leave_plant();
+      return verdict;
     }
-    // The others need this host's vote and progress until they have reached the end too.
-    wait_until(timeout_ns_ + kSlowMajorityTimeoutNs, [this] {
-      return std::ranges::none_of(
-          std::views::values(monitor_.list_live_reports()), [this](const ReplicaReport& report) {
-            return report.progress_start_index == start_index_ && report.finished_run_number == 0;
-          });
-    });
-    return verdict_;
+    if (stop_.wait_for_peers(*finished_run_, timeout_ns_ + kSlowMajorityTimeoutNs)) {
+      try_write(options_, [this] {
+        RunEnd end = read_run_end(directory_).value();
+        end.is_reported = true;
+        write_run_end(directory_, end);
+      });
+    }
+    return finished_run_->verdict;
   }
 
  private:
-  static void wait_until(TimeNs timeout_ns, const std::function<bool()>& is_satisfied) {
+  /// Returns false after `timeout_ns`.
+  static bool wait_until(TimeNs timeout_ns, const std::function<bool()>& is_satisfied) {
     const TimeNs deadline_ns = read_monotonic_clock_ns() + timeout_ns;
-    while (!is_satisfied() && read_monotonic_clock_ns() < deadline_ns) std::this_thread::sleep_for(kPollInterval);
+    for (; !is_satisfied(); std::this_thread::sleep_for(kPollInterval)) {
+      if (read_monotonic_clock_ns() >= deadline_ns) return false;
+    }
+    return true;
   }
 
   /// Throws HostExit if this host must stop alone, and the error of its replication.
@@ -97,7 +120,8 @@ class PlantHost {
       throw HostExit();
     }
     const bool has_majority = status.quorum.is_quorum(status.live_hosts);
-    if (now_ns - timeout_ns_ - (has_majority ? kSlowMajorityTimeoutNs : 0) > router_.get_stop_time_ns())
+    if (stop_.is_abandoned() ||
+        now_ns - timeout_ns_ - (has_majority ? kSlowMajorityTimeoutNs : 0) > router_.get_stop_time_ns())
       throw HostExit();
     const Layout& layout = host_.get_scenario().plant.layout;
     for (int index = 0; index < layout.archive_count && router_.is_replica_current(); ++index) {
@@ -105,11 +129,10 @@ class PlantHost {
           directory_.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index));
       if (!is_directory(path)) throw ReplicaRestart(fmt::format("{} has been removed", path.string()));
     }
-    for (const auto& [host, report] : monitor_.list_live_reports()) {
+    for (const auto& [host, report] : monitor_.list_agreeing_reports()) {
       if (is_replica_running_ && report.replica_start_index > start_index_)
         throw ReplicaRestart("a later run has started", report.replica_start_index);
     }
-    if (is_replica_running_ && !router_.is_replica_current()) hand_over_station(true);
   }
 
   /// Runs a replica or starts a run, if it can. Returns false if it has to wait.
@@ -138,11 +161,11 @@ class PlantHost {
     try {
       if (end && !has_unreadable_disks_ && !may_have_later_run(*end)) return start_run(epoch, *end);
     } catch (const std::filesystem::filesystem_error& error) {
-      if (!hand_over_station(false)) throw;
+      if (!wait_until(timeout_ns_, [this] { return replication_.yield_station(0); })) throw;
       log_host_message(fmt::format("another host must start the run: {}", error.what()));
       has_unreadable_disks_ = true;
     }
-    hand_over_station(false);
+    replication_.yield_station(0);
     return false;
   }
 
@@ -196,31 +219,9 @@ class PlantHost {
     return true;
   }
 
-  /// Passes this host's epoch, if it has one, to the host that has come furthest. With `requires_lead`, that one must
-  /// be well ahead of this one. Returns whether there is such a host.
-  bool hand_over_station(bool requires_lead) {
-    if (replication_.find_own_epoch(0) == 0) return false;
-    std::map<HostId, ReplicaReport> reports = monitor_.list_live_reports();
-    const auto get_rank = [](const ReplicaReport& report) {
-      return std::tuple(report.replica_start_index, report.finished_run_number, report.progress.cycle);
-    };
-    ReplicaReport threshold = std::move(reports.extract(self_).mapped());
-    std::erase_if(reports, [voters = replication_.get_quorum().get_all_hosts()](const auto& entry) {
-      return !voters[entry.first];
-    });
-    if (requires_lead && threshold.progress.cycle == 0) return false;
-    threshold.progress.cycle += StationReplica::kMaxLagCycleCount;
-    if (!requires_lead) threshold = {.progress = {kNever}};
-    const auto successor =
-        std::ranges::max_element(reports, {}, [&](const auto& entry) { return get_rank(entry.second); });
-    if (successor == reports.end() || get_rank(successor->second) <= get_rank(threshold)) return false;
-    replication_.request_handover(0, successor->first);
-    return true;
-  }
-
   void leave_plant() {
     wait_until(timeout_ns_, [this] {
-      hand_over_station(false);
+      replication_.yield_station(0);
       return replication_.find_own_epoch(0) == 0;
     });
   }
@@ -243,6 +244,8 @@ class PlantHost {
       log_host_message(fmt::format("{} is damaged; waiting for another host's checkpoint", *path));
       return false;
     }
+    // The log can have refused the others' branch while this host copied their checkpoint.
+    std::ignore = replication_.get_status();
     RunOptions options = options_;
     std::pair<RunStart, CheckpointInfo> restored;
     try {
@@ -264,10 +267,10 @@ class PlantHost {
     monitor_.update_report([&](ReplicaReport& report) {
       report.replica_start_index = report.progress_start_index = start.log_index;
       report.progress = {};
-      report.best_speed = 0;
       report.gateway_mask = UINT32_MAX;
       for (const int index : front_end.unserved_gateways) report.gateway_mask &= ~(1U << index);
       report.finished_run_number = 0;
+      report.is_verdict_reported = false;
     });
     const std::vector<int> cpus = get_allowed_cpus();
     const std::shared_ptr<void> end_replica(nullptr, [&](void*) {
@@ -299,10 +302,10 @@ class PlantHost {
       const Verdict verdict = add_gap_verdict(combine_verdicts(start.earlier_verdict, result.verdict), start.log_index);
       const TimingConfig& timing = start.scenario.plant.timing;
       mark_cycle_limit(directory_, timing.first_cycle + result.duration_ns / from_us(timing.cycle_us) + 1);
-      write_run_end(directory_, {start.number, replica.get_log_index(), verdict, replica.is_host_stopped()});
+      write_run_end(directory_, {start.number, replica.get_log_index(), verdict});
       store_runs(start, executor, &result, verdict);
-      monitor_.update_report([&](ReplicaReport& report) { report.finished_run_number = restored.first.number; });
-      if (replica.is_host_stopped()) verdict_ = verdict;
+      if (const std::set<BootId>& boots = replica.get_stopped_boots(); boots.contains(monitor_.get_boot_id()))
+        finished_run_ = {start.number, start.log_index, verdict, boots, router_.get_stop_time_ns() != kNever};
     } catch (const ReplicaRestart& restart) {
       restart_replica(restart);
     } catch (const DamagedFileError& error) {
@@ -388,7 +391,7 @@ class PlantHost {
   int damage_count_ = 0;
   bool is_replica_running_ = false;
   bool has_rejected_checkpoint_ = false;
-  std::optional<Verdict> verdict_;
+  std::optional<FinishedRun> finished_run_;
   bool is_log_confirmed_ = false;
   bool has_unreadable_disks_ = false;
   std::stop_source exit_request_;
@@ -397,6 +400,7 @@ class PlantHost {
   HostMonitor monitor_;
   Replication replication_;
   RequestRouter router_;
+  StopCoordinator stop_{network_, replication_, monitor_, timeout_ns_};
   LegacyShare legacy_share_;
   PeerWatcher watcher_{{host_, options_, network_, monitor_, replication_, router_}};
   std::optional<RackThread> rack_;

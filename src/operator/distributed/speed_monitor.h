@@ -1,40 +1,68 @@
 #pragma once
 
-#include "core/time.h"
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "cluster/replication/replica_readiness.h"
 
 namespace peerex {
 
-/// Tells from an executor's speed, in cycles for each wall second, whether its host has become lastingly slow.
+/// Returns whether a follower that is `lag_cycle_count` behind keeps the plant from running faster than real time.
+[[nodiscard]] constexpr bool limits_speed(Cycle lag_cycle_count) {
+  return lag_cycle_count > 500 && lag_cycle_count <= ReplicaReadiness::kMaxLagCycleCount;
+}
+
+/// Tells a follower whether the executor has become lastingly slow. The follower computes the same cycles, so its own
+/// time for each shows how much of a slowdown the plant's load explains. Speeds are in cycles for each wall second.
 class SpeedMonitor {
  public:
   /// A window is much longer than a stall for a checkpoint, and all of them together longer than a record dump.
   static constexpr TimeNs kWindowNs = 5 * kSecond;
   static constexpr int kSlowWindowCount = 4;
 
-  /// Takes the executor's cycle at the monotonic time `now_ns`. Returns true when a window ends.
-  bool add_sample(Cycle cycle, TimeNs now_ns) {
-    if (start_ns_ != kNever && now_ns < start_ns_ + kWindowNs) return false;
-    const bool has_window = start_ns_ != kNever;
-    if (has_window) speed_ = static_cast<double>(cycle - start_cycle_) / to_seconds(now_ns - start_ns_);
-    start_cycle_ = cycle;
-    start_ns_ = now_ns;
-    return has_window;
-  }
+  struct Sample {
+    TimeNs time_ns = 0;
+    Cycle executor_cycle = 0;
+    /// See ReplicaProgress.
+    Cycle own_cycle = 0;
+    TimeNs own_compute_time_ns = 0;
+    /// The plant needs no higher speed at this time.
+    double max_speed = 0;
+  };
 
-  /// Of the last window.
-  [[nodiscard]] double get_speed() const { return speed_; }
-
-  /// Call it at the end of each window, with the best speed that the plant has had and needs. Returns whether enough
-  /// windows in a row have had less than half of it.
-  [[nodiscard]] bool is_lastingly_slow(double best_speed) {
-    slow_window_count_ = speed_ < best_speed / 2 ? slow_window_count_ + 1 : 0;
+  /// Returns true at the end of each window that follows enough slow ones in a row, and is slow too. A slow window has
+  /// under half of the speed that the best one would have with its load.
+  [[nodiscard]] bool add_sample(const Sample& sample) {
+    if (!start_) start_ = sample;
+    start_->max_speed = std::min(start_->max_speed, sample.max_speed);
+    if (sample.time_ns < start_->time_ns + kWindowNs) return false;
+    const Sample start = std::exchange(*start_, sample);
+    const double speed =
+        static_cast<double>(sample.executor_cycle - start.executor_cycle) / to_seconds(sample.time_ns - start.time_ns);
+    if (sample.own_cycle > start.own_cycle) {
+      cycle_time_ns_ = std::max<TimeNs>(
+          (sample.own_compute_time_ns - start.own_compute_time_ns) / (sample.own_cycle - start.own_cycle), 1);
+      min_cycle_time_ns_ = std::min(min_cycle_time_ns_, cycle_time_ns_);
+    }
+    // A plant that makes up a lag runs faster than it needs to.
+    best_speed_ = std::max(best_speed_, std::min(speed, start.max_speed));
+    const double load_ratio = static_cast<double>(cycle_time_ns_) / static_cast<double>(min_cycle_time_ns_);
+    slow_window_count_ = speed < std::min(best_speed_ / load_ratio, start.max_speed) / 2 ? slow_window_count_ + 1 : 0;
     return slow_window_count_ >= kSlowWindowCount;
   }
 
+  /// Discards the present window and the slow ones, but not the best.
+  void restart_windows() {
+    start_.reset();
+    slow_window_count_ = 0;
+  }
+
  private:
-  Cycle start_cycle_ = 0;
-  TimeNs start_ns_ = kNever;
-  double speed_ = 0;
+  std::optional<Sample> start_;
+  double best_speed_ = 0;
+  TimeNs cycle_time_ns_ = kNever;
+  TimeNs min_cycle_time_ns_ = kNever;
   int slow_window_count_ = 0;
 };
 

@@ -20,8 +20,6 @@ constexpr TimeNs kWaitTimeoutNs = kMillisecond;
 constexpr Cycle kPlacementPeriodCycles = 32;
 /// A new executor without racks gives this many units their processes in each such period, and serves in between.
 constexpr int kUnitsPerMove = 4;
-/// While a follower that serves clients is further behind, the plant runs no faster than real time.
-constexpr Cycle kPacedLagCycleCount = 500;
 constexpr Cycle kChecksumPeriodCycles = 256;
 constexpr std::size_t kMaxChecksumCount = 64;
 constexpr TimeNs kMinYieldIntervalNs = 300 * kSecond;
@@ -153,6 +151,8 @@ Cycle StationReplica::exchange_inputs(SimulationControl& control, SimulatorServi
     // A run's initial state counts as a checkpoint.
     if (cycle_ < plant_.timing.first_cycle) delay_checkpoint(plant_.layout.get_node_count() * kStallPerNodeNs);
     control.set_speed(0);
+  } else {
+    compute_time_ns_ += read_monotonic_clock_ns() - segment_start_ns_;
   }
   verifiers_->rethrow_damage();
   if (!own_failures_.empty() && !is_executing_) {
@@ -170,15 +170,11 @@ Cycle StationReplica::exchange_inputs(SimulationControl& control, SimulatorServi
   if (is_executing_ && (cycle_ - plant_.timing.first_cycle) % kPlacementPeriodCycles == 0) {
     place_nodes(control.get_time_ns(), false);
     racks_->rejoin_racks(control.get_time_ns());
-    // Racks set the speed by their number and their links, which another executor would not change.
-    if (racks_->get_racks().empty()) check_speed();
     update_follower_lag();
   }
   if (is_executing_ && has_late_follower_) {
     const TimeNs end_ns = segment_start_ns_ + (cycle_ - previous_cycle) * from_us(plant_.timing.cycle_us);
     std::this_thread::sleep_for(std::chrono::nanoseconds(end_ns - read_monotonic_clock_ns()));
-    // That follower can set the speed, which then says nothing about this host.
-    if (speed_ != 1) speed_monitor_ = {};
   }
 
   if (auto entry = state_.pending_inputs.extract(cycle_)) apply_inputs(control, service, entry.mapped());
@@ -215,7 +211,8 @@ void StationReplica::wait_for_inputs(SimulationControl& control) {
     read_entries(0);
     if (own_failures_.empty() && !std::exchange(is_announced, true)) {
       const Cycle lag_cycle_count = sequencer_ ? 0 : awaited_progress_.cycle - cycle_ - state_.segment_length;
-      host_.monitor.set_progress({cycle_, state_.read_point.index, lag_cycle_count}, sequencer_.has_value());
+      host_.monitor.set_progress({cycle_, state_.read_point.index, lag_cycle_count, compute_time_ns_},
+                                 sequencer_.has_value());
     }
     if (sequencer_ && !is_executing_ && cycle_ >= sequencer_->get_first_own_cycle() && are_hosts_ready())
       start_executing(control);
@@ -243,6 +240,8 @@ void StationReplica::read_entries(TimeNs timeout_ns) {
     } else if (!inputs.failures.empty()) {
       if (!is_executing_ || own_failures_.empty()) throw ReplicaRestart("it has passed a failure that is logged");
       own_failures_.clear();
+    } else if (!inputs.is_empty()) {
+      throw ReplicaRestart("it has passed an input that is logged");
     }
   }
   state_.read_point = std::max(state_.read_point, slice->end);
@@ -326,7 +325,6 @@ void StationReplica::start_executing(SimulationControl& control) {
   // The horizon is committed while the nodes move.
   sequencer_->log_results(cycle_, {});
   place_nodes(control.get_time_ns(), true);
-  speed_monitor_ = {};
   has_late_follower_ = false;
   control.set_speed(speed_);
 }
@@ -363,26 +361,13 @@ void StationReplica::place_nodes(TimeNs time_ns, bool is_forced) {
   });
 }
 
-void StationReplica::check_speed() {
-  if (!speed_monitor_.add_sample(cycle_, read_monotonic_clock_ns())) return;
-  // A plant that makes up a lag runs faster than it needs to.
-  const double speed = std::min(speed_monitor_.get_speed(), speed_ / to_seconds(from_us(plant_.timing.cycle_us)));
-  host_.monitor.update_report([&](ReplicaReport& report) { report.best_speed = std::max(report.best_speed, speed); });
-  double best_speed = 0;
-  for (const auto& [host, report] : host_.monitor.list_reports()) {
-    if (report.progress_start_index == start_.log_index) best_speed = std::max(best_speed, report.best_speed);
-  }
-  if (speed_monitor_.is_lastingly_slow(best_speed)) host_.replication.leave_slow_host(0);
-}
-
 void StationReplica::update_follower_lag() {
   follower_lag_cycle_count_ = 0;
   has_late_follower_ = false;
   for (const auto& [host, report] : host_.monitor.list_live_reports()) {
     if (report.replica_start_index != start_.log_index) continue;
     follower_lag_cycle_count_ = std::max(follower_lag_cycle_count_, report.progress.lag_cycle_count);
-    const Cycle distance = cycle_ - report.progress.cycle;
-    has_late_follower_ |= distance > kPacedLagCycleCount && distance <= kMaxLagCycleCount;
+    has_late_follower_ |= limits_speed(cycle_ - report.progress.cycle);
   }
 }
 
@@ -429,7 +414,7 @@ void StationReplica::apply_inputs(SimulationControl& control, SimulatorService& 
     }
   }
   if (inputs.segment_length != 0) state_.segment_length = inputs.segment_length;
-  is_host_stopped_ |= std::ranges::count(inputs.stopped_boots, host_.monitor.get_boot_id()) > 0;
+  stopped_boots_.insert(inputs.stopped_boots.begin(), inputs.stopped_boots.end());
   for (const StepFailure& failure : inputs.failures) {
     control.add_step_failure(failure);
     state_.failed_nodes[failure.node] = failure.change;
@@ -459,9 +444,10 @@ nlohmann::json StationReplica::describe_run() const {
     }
     if (quorum.learners[host] || quorum.changing_hosts[host]) state = "joining";
     if (shared_state.leaving_hosts[host]) state = "leaving";
-    run["hosts"].push_back({{"name", hosts[host].name},
-                            {"state", host == executor.host ? "executor" : state},
-                            {"is_drained", shared_state.drained_hosts.contains(host)}});
+    run["hosts"].push_back(
+        {{"name", hosts[host].name},
+         {"state", host == executor.host ? "executor" : state},
+         {"is_drained", shared_state.drained_hosts.contains(host) || shared_state.slow_hosts[host]}});
   }
   return run;
 }

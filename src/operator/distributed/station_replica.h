@@ -6,7 +6,6 @@
 #include "operator/distributed/input_sequencer.h"
 #include "operator/distributed/request_router.h"
 #include "operator/distributed/run_start.h"
-#include "operator/distributed/speed_monitor.h"
 #include "operator/runner/plant_run.h"
 #include "storage/file_verifier.h"
 
@@ -43,16 +42,16 @@ struct ReplicaHost {
 /// its inputs, and gives each node a process. Otherwise it follows the executor closely.
 class StationReplica {
  public:
-  /// A replica that is further behind refuses requests, and is the last choice as the executor.
-  static constexpr Cycle kMaxLagCycleCount = 2000;
+  /// A replica that is further behind refuses requests.
+  static constexpr Cycle kMaxLagCycleCount = ReplicaReadiness::kMaxLagCycleCount;
 
   /// `log_index` is that of the checkpoint. `start` outlives the replica.
   StationReplica(ReplicaHost host, const RunStart& start, std::uint64_t log_index);
 
   /// Returns the result of the run once it has been stopped. Throws ReplicaRestart and DamagedFileError.
   [[nodiscard]] CheckResult execute_run(RunOptions options, std::size_t max_event_count, const RunFunction& run);
-  /// Returns whether the stop was meant for this process.
-  [[nodiscard]] bool is_host_stopped() const { return is_host_stopped_; }
+  /// Returns the processes that the stop was meant for.
+  [[nodiscard]] const std::set<BootId>& get_stopped_boots() const { return stopped_boots_; }
   [[nodiscard]] std::uint64_t get_log_index() const { return state_.read_point.index; }
 
  private:
@@ -91,7 +90,6 @@ class StationReplica {
   /// Gives the racks that can be used their nodes, and the other nodes a process here. Unless `is_forced`, it does
   /// nothing once all nodes are placed, if those racks are the same as before.
   void place_nodes(TimeNs time_ns, bool is_forced);
-  void check_speed();
   void update_follower_lag();
   void move_nodes(const std::function<bool(NodeId)>& needs_process);
   [[nodiscard]] std::map<NodeId, ProcessChange> poll_failed_nodes();
@@ -116,7 +114,9 @@ class StationReplica {
   RackExecutor* racks_ = nullptr;
   std::optional<StationExecutor> executor_;
   TimeNs executor_change_ns_ = -kNever;
-  bool is_host_stopped_ = false;
+  std::set<BootId> stopped_boots_;
+  /// See ReplicaProgress.
+  TimeNs compute_time_ns_ = 0;
   TimeNs segment_start_ns_ = 0;
   /// Of the newest checkpoint. The next is saved only once that is written.
   std::uint64_t checkpoint_index_ = state_.read_point.index;
@@ -145,7 +145,6 @@ class StationReplica {
   std::set<HostId> unused_hosts_;
   /// That of sequencer_, for the workers.
   std::atomic<Epoch> epoch_ = 0;
-  SpeedMonitor speed_monitor_;
 
   std::atomic<std::uint64_t> machine_checksum_ = 0;
   /// By the cycle of the preceding segment.

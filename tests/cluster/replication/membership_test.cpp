@@ -27,7 +27,7 @@ TEST(Membership, QuorumsOfSuccessiveStatesIntersect) {
     const auto host = static_cast<HostId>(random.draw_integer(0, kHostCount - 1));
     if (step % 3 == 0) add_learner(state, host, {});
     if (step % 3 == 1 && previous.get_all_hosts().reset(host).any()) request_removal(state, host);
-    if (step % 3 == 2) advance_transition(state, kAllHosts, kAllHosts);
+    if (step % 3 == 2) advance_transition(state, kAllHosts);
     ASSERT_FALSE(have_disjoint_quorums(previous, state.quorum)) << "step " << step;
     ASSERT_LE(find_hosts_in_transition(state).count(), 1);
     for (unsigned bits = 0; bits < 1U << kHostCount && previous.change_count == state.quorum.change_count; ++bits)
@@ -41,18 +41,18 @@ TEST(Membership, AddingAVoterInOneStepWouldBeUnsafe) { EXPECT_TRUE(have_disjoint
 TEST(Membership, LearnerVotesOnlyOnceItIsReady) {
   SharedState state = make_state();
   add_learner(state, 3, {"d"});
-  advance_transition(state, kAllHosts, 0b0111);
+  advance_transition(state, 0b0111);
   EXPECT_EQ(state.quorum.get_all_hosts(), 0b0111);
   EXPECT_FALSE(state.quorum.is_quorum(0b1010));
-  advance_transition(state, kAllHosts, kAllHosts);
-  advance_transition(state, kAllHosts, kAllHosts);
+  advance_transition(state, kAllHosts);
+  advance_transition(state, kAllHosts);
   EXPECT_TRUE(state.quorum.is_quorum(0b1010));
 }
 
 TEST(Membership, RemovalWaitsWhileItWouldLeaveNoLiveQuorum) {
   SharedState state = make_state();
   request_removal(state, 2);
-  advance_transition(state, 0b101, kAllHosts);
+  advance_transition(state, 0b101);
   EXPECT_EQ(state.quorum.change_count, 0);
 }
 

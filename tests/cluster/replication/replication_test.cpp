@@ -104,16 +104,9 @@ TEST_F(ReplicationTest, StandbyContinuesFromTheCheckpointAndTheLog) {
 
 TEST_F(ReplicationTest, FormerExecutorCommitsNothingAfterAHandoverAndFollows) {
   commit_entry("first");
-  // The commit did not need host 2, and a request is dropped until that has caught up. One during the handover would
-  // cause another.
-  TimeNs next_request_ns = 0;
-  wait_until([&] {
-    if (read_monotonic_clock_ns() >= next_request_ns && get_host(0).get_status().state->executors[0].epoch == 1) {
-      get_host(0).request_handover(0, 2);
-      next_request_ns = read_monotonic_clock_ns() + 5 * kSecond;
-    }
-    return get_host(2).find_own_epoch(0) == 2;
-  });
+  // The commit did not need host 2, so the request may have to wait until that has caught up.
+  get_host(0).request_handover(0, 2);
+  wait_until([&] { return get_host(2).find_own_epoch(0) == 2; });
   if (const std::optional<LogPoint> end = get_host(0).append_entries(0, 1, {"late"}, 0)) {
     EXPECT_EQ(get_host(0).wait_for_commit(0, 1, *end, kTimeoutNs), std::nullopt);
   }
@@ -121,6 +114,22 @@ TEST_F(ReplicationTest, FormerExecutorCommitsNothingAfterAHandoverAndFollows) {
   const LogPoint end = commit_entry("second");
   wait_until([&] { return get_host(0).read_log(0, {})->end == end; });
   EXPECT_THAT(get_host(0).read_log(0, {})->entries, ElementsAre("first", "second"));
+}
+
+TEST_F(ReplicationTest, RestartEndsTheEpochAtOnceAlthoughNoMajorityCanAgreeOnTheNext) {
+  commit_entry("first");
+  const HostId host = wait_for_executor();
+  const Epoch epoch = get_host(host).find_own_epoch(0);
+  for (const HostId other : {0, 1, 2}) {
+    if (other != host) hosts[other].reset();
+  }
+  ASSERT_TRUE(get_host(host).append_entries(0, epoch, {"uncommitted"}, 0));
+  get_host(host).restart_station(0, epoch);
+  EXPECT_EQ(get_host(host).find_own_epoch(0), 0);
+  for (const HostId other : {0, 1, 2}) {
+    if (other != host) start_host(other);
+  }
+  EXPECT_GT(get_host(wait_for_executor()).find_own_epoch(0), epoch);
 }
 
 TEST_F(ReplicationTest, DrainedHostHandsItsStationOver) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/agreement/agreement_file.h"
+
 namespace peerex {
 namespace {
 
@@ -24,6 +26,16 @@ TEST(SharedState, OnlyValuesOfDifferentBranchesHaveDiverged) {
     EXPECT_TRUE(have_diverged(lost, later));
   }
   EXPECT_FALSE(have_diverged(fork, add_boots(fork, 257, 2000)));
+}
+
+TEST(SharedState, StoredStateWithoutSlowHostsOpensWhole) {
+  const AgreementFile file{PEEREX_SOURCE_DIRECTORY "/tests/system/fixtures/replication_version_1/agreement", "up"};
+  const SharedState state = decode_shared_state(file.load_state().value().decision.value);
+  EXPECT_EQ(state.identifier, 0x7ccd7fc35a298fa5);
+  EXPECT_EQ(state.quorum.host_count, 3);
+  EXPECT_GT(state.executors.at(0).epoch, 1);
+  EXPECT_EQ(state.drained_hosts, std::set<HostId>{1});
+  EXPECT_TRUE(state.slow_hosts.none());
 }
 
 }  // namespace
