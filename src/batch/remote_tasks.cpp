@@ -105,8 +105,13 @@ class Submitter {
   void create_stream() {
     has_stream_ = false;
     for (const std::string& stream : connection_->list_streams()) {
-      const bool is_abandoned = stream.starts_with(kStreamPrefix) && !connection_->has_consumer(stream, kResultsName);
-      if (is_abandoned || stream.starts_with(kStreamPrefix + announcement_.id)) connection_->delete_stream(stream);
+      // Another application can have a stream of any name, but not a job's subjects.
+      if (!stream.starts_with(kStreamPrefix)) continue;
+      const std::string suffix = stream.substr(std::string_view(kStreamPrefix).size());
+      const JobAnnouncement job{.id = suffix.substr(0, suffix.find('-'))};
+      if (connection_->is_work_queue(stream, job.get_subject(">")) &&
+          (job.id == announcement_.id || !connection_->has_consumer(stream, kResultsName)))
+        connection_->delete_stream(stream);
     }
     ++announcement_.generation;
     const std::string stream = announcement_.get_stream();

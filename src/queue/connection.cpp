@@ -193,6 +193,18 @@ std::vector<std::string> QueueConnection::list_streams() {
   return {names->List, names->List + names->Count};
 }
 
+bool QueueConnection::is_work_queue(const std::string& stream, const std::string& subject_pattern) {
+  check_connection();
+  jsStreamInfo* new_info = nullptr;
+  const natsStatus status = js_GetStreamInfo(&new_info, handles_->jetstream.get(), stream.c_str(), nullptr, nullptr);
+  if (status == NATS_NOT_FOUND) return false;
+  check_status(status, "query a stream");
+  const Handle<jsStreamInfo, jsStreamInfo_Destroy> info(new_info);
+  const jsStreamConfig& config = *info->Config;
+  return config.Retention == js_WorkQueuePolicy && config.Storage == js_MemoryStorage && config.SubjectsLen == 1 &&
+         config.Subjects[0] == subject_pattern;
+}
+
 void QueueConnection::create_consumer(const std::string& stream, const std::string& consumer,
                                       const std::string& subject, std::chrono::seconds redelivery_time,
                                       std::chrono::seconds inactivity_timeout) {

@@ -46,6 +46,8 @@ class QueueConnection {
   /// Succeeds if there is none.
   void delete_stream(const std::string& stream);
   [[nodiscard]] std::vector<std::string> list_streams();
+  /// Returns whether the stream exists, with the settings that create_stream() gives it for `subject_pattern`.
+  [[nodiscard]] bool is_work_queue(const std::string& stream, const std::string& subject_pattern);
   /// The consumer delivers a message again after `redelivery_time` without an acknowledgement. The server deletes it
   /// after `inactivity_timeout` without a pull, unless that is 0.
   void create_consumer(const std::string& stream, const std::string& consumer, const std::string& subject,

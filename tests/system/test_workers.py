@@ -193,10 +193,14 @@ def test_a_submitter_deletes_abandoned_streams_and_no_others(cluster):
     cluster.server.start_process()
     cluster.start_worker("worker")
     client = NatsClient(cluster.server.port)
-    for name in ("peerex-0-1", "orders"):
-        assert "error" not in client.request_json(f"$JS.API.STREAM.CREATE.{name}", json.dumps({"name": name}).encode())
+    queue = {"retention": "workqueue", "storage": "memory"}
+    other_streams = {"orders": {}, "peerex-1-1": queue, "peerex-2-1": {"subjects": ["peerex.job.2.>"]},
+                     "peerex-reports": {"subjects": ["reports.>"]}}
+    for name, settings in {"peerex-0-1": {**queue, "subjects": ["peerex.job.0.>"]}, **other_streams}.items():
+        request = json.dumps({"name": name, **settings}).encode()
+        assert "error" not in client.request_json(f"$JS.API.STREAM.CREATE.{name}", request)
     run_peerex(*SHORT_SWEEP, *cluster.queue, "--output", "out")
-    assert client.request_json("$JS.API.STREAM.NAMES")["streams"] == ["orders"]
+    assert client.request_json("$JS.API.STREAM.NAMES")["streams"] == list(other_streams)
 
 
 def test_a_submitter_queries_the_consumer_of_its_tasks_and_replaces_a_lost_one(cluster):
