@@ -103,8 +103,6 @@ def test_a_restarted_archive_copies_new_records_within_the_time_limit(record_cou
     run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/sustained-triggers-delay-record-outcomes.md")
 def test_sustained_triggers_get_their_outcomes_within_the_time_limit():
     scenario = write_scenario("""
         duration_ms = 8000

@@ -12,6 +12,7 @@ namespace peerex {
 namespace {
 
 constexpr int kMaxReportsPerStep = 64;
+constexpr int kMaxDeletionsPerStep = 2;
 /// A record is reported lost after this many steps in which the disk could not store its outcome.
 constexpr std::int64_t kDiskTimeoutSteps = 1000;
 constexpr std::int64_t kDiskTimeoutScanSteps = 100;
@@ -47,6 +48,11 @@ class ArchiveNode final : public Node {
       boot_revision_ = std::max(boot_revision_, record.revision);
     }
     reported_revision_ = boot_revision_;
+    // A stop can interrupt a deletion after the entry has left the index.
+    if (retention_count_ > 0) {
+      for (const RecordKey& key : list_unindexed_records(catalog_.get_records(), layout_, context.disk.list_files()))
+        expired_stages_.emplace(key, RecordStage::kComplete);
+    }
     if (has_unreadable_file_ || !damaged_keys_.empty()) core_.set_alarm(Alarm::kStoreDamaged, node_, true);
   }
 
@@ -75,11 +81,12 @@ class ArchiveNode final : public Node {
     archive(core_, disk_, catalog_, store_, exchange_, collector_, repair_server_, scrubber_, has_unreadable_file_,
             damaged_keys_, is_overflowing_, disk_fault_step_count_, disk_timeout_scan_step_, unreported_triggers_,
             superseded_keys_, earlier_losses_, boot_revision_, reported_boot_revision_, reported_revision_,
-            earlier_run_keys_, retention_keys_, newest_lost_cycles_);
+            earlier_run_keys_, retention_keys_, expired_stages_, newest_lost_cycles_);
     const auto has_valid_keys = [&](const auto&... keys) {
       return (std::ranges::none_of(keys, std::bind_front(&ArchiveNode::is_sensor_removed, this)) && ...);
     };
-    archive.require(has_valid_keys(unreported_triggers_, superseded_keys_, earlier_run_keys_, retention_keys_),
+    archive.require(has_valid_keys(unreported_triggers_, superseded_keys_, earlier_run_keys_, retention_keys_,
+                                   std::views::keys(expired_stages_)),
                     "a record key is of no sensor");
   }
 
@@ -131,6 +138,7 @@ class ArchiveNode final : public Node {
     Reader<RecordChunk>(participant).for_each([this](const RecordChunk& chunk, const MessageInfo& info) {
       if (!is_valid(chunk.key, layout_) || get_sensor_node(layout_, chunk.key) != info.source) return;
       if (chunk.kind == ChunkKind::kOffer) receive_offer(chunk, info.source, info.tail);
+      if (chunk.kind == ChunkKind::kUnavailable) receive_skipped_triggers(chunk.key, info.tail);
       collector_.receive_chunk(chunk, info.tail, false);
     });
     for_each_repair_message<RecordChunk>(participant, [this](const RecordChunk& chunk, const MessageInfo& info) {
@@ -288,6 +296,24 @@ class ArchiveNode final : public Node {
     collector_.schedule_offered_record(*record);
   }
 
+  /// Ends the records of a backlog without a transfer for each. The last one stays pending, so that its transfer gets
+  /// the next part of the list.
+  void receive_skipped_triggers(RecordKey key, ByteView cycles) {
+    if (!exchange_.has_caught_up()) return;
+    for (; cycles.size() >= sizeof(Cycle); cycles = cycles.subspan(sizeof(Cycle))) {
+      key.trigger_cycle = load_value<Cycle>(cycles.data());
+      if (!is_valid(key, layout_)) return;
+      if (!has_trigger_outcome(key)) expect_unit_records(key);
+      CatalogRecord* const record = catalog_.find_record(key);
+      if (record == nullptr || record->entry.stage != RecordStage::kTriggered || record->is_busy || record->was_damaged)
+        continue;
+      if (cycles.size() == sizeof(Cycle) || catalog_.has_write_backlog()) return;
+      catalog_.update_entry(
+          *record, {.stage = RecordStage::kLost, .reason = RecordLossReason::kSpoolFull, .is_final = 1, .key = key});
+      collector_.schedule_record(*record);
+    }
+  }
+
   void receive_peer_entry(const CatalogEntry& entry) {
     CatalogRecord* record = expect_record(entry.key, entry.stage);
     if (record == nullptr) return;
@@ -331,7 +357,8 @@ class ArchiveNode final : public Node {
       const CatalogRecord* record = take_unreported_record();
       if (record == nullptr) {
         // Only now has every outcome been reported that may be deleted.
-        for (const RecordKey& key : std::exchange(retention_keys_, {})) delete_expired_records(key);
+        for (const RecordKey& key : std::exchange(retention_keys_, {})) queue_expired_records(key);
+        delete_expired_records();
         for (const RecordKey& key : std::exchange(earlier_run_keys_, {})) delete_records_of_later_sensors(key);
         return;
       }
@@ -405,15 +432,38 @@ class ArchiveNode final : public Node {
     return is_superseded(catalog_.get_records(), key, RecordStage::kComplete, 1);
   }
 
-  void delete_expired_records(const RecordKey& sensor_key) {
+  void queue_expired_records(const RecordKey& sensor_key) {
     for (const RecordKey& key : list_expired_records(catalog_.get_records(), sensor_key, retention_count_)) {
-      if (!catalog_.find_record(key)->has_synced_outcome()) superseded_keys_.insert(key);
-      store_.remove_files(key, RecordStage::kComplete);
-      store_.remove_files(key, RecordStage::kLost);
-      catalog_.erase_record(key);
-      earlier_losses_.erase(key);
-      forget_damage(key);
+      if (const CatalogRecord* record = catalog_.find_record(key); record->has_synced_outcome()) {
+        expired_stages_[key] = record->entry.stage;
+      } else {
+        // This is its outcome, which has a time limit.
+        superseded_keys_.insert(key);
+        delete_record(key);
+      }
     }
+  }
+
+  /// An entry leaves the index together with its files, at a rate that delays no new record.
+  void delete_expired_records() {
+    for (int count = 0; count < kMaxDeletionsPerStep && !expired_stages_.empty() && !store_.has_removal_backlog();
+         ++count) {
+      const auto [key, stage] = *expired_stages_.begin();
+      expired_stages_.erase(key);
+      const CatalogRecord* record = catalog_.find_record(key);
+      // A record that has changed since it expired is judged again after its sensor's next outcome.
+      if (record != nullptr ? is_deletable(*record) && record->entry.stage == stage
+                            : is_superseded(catalog_.get_records(), key, RecordStage::kComplete, retention_count_))
+        delete_record(key);
+    }
+  }
+
+  void delete_record(const RecordKey& key) {
+    store_.remove_files(key, RecordStage::kComplete);
+    store_.remove_files(key, RecordStage::kLost);
+    if (catalog_.find_record(key) != nullptr) catalog_.erase_record(key);
+    earlier_losses_.erase(key);
+    forget_damage(key);
   }
 
   /// Until a sensor has offered the settings of the trigger's run, an archive expects a record of each present sensor.
@@ -468,6 +518,8 @@ class ArchiveNode final : public Node {
   std::vector<RecordKey> earlier_run_keys_;
   /// One key, with trigger_cycle 0, for each sensor whose outcomes may have made older records expire.
   std::set<RecordKey> retention_keys_;
+  /// The records that wait for their deletion, each with the stage in which it has expired, and files without an entry.
+  std::map<RecordKey, RecordStage> expired_stages_;
   std::map<NodeId, Cycle> newest_lost_cycles_;
 };
 

@@ -8,6 +8,7 @@ namespace peerex {
 namespace {
 
 constexpr int kMaxWritesPerStep = 32;
+constexpr std::size_t kMaxDirtySlotCount = std::size_t{32} * kMaxWritesPerStep;
 /// An index file also has slots that are free, damaged or of version 1.
 constexpr std::size_t kMaxLoadedSlotCount = 4 * kMaxCatalogSize;
 
@@ -106,6 +107,8 @@ void Catalog::step(std::span<const StorageCompletion> completions, RecordDisk& d
     dirty_slots_.erase(dirty_slots_.begin());
   }
 }
+
+bool Catalog::has_write_backlog() const { return dirty_slots_.size() > kMaxDirtySlotCount; }
 
 CatalogRecord* Catalog::find_record(const RecordKey& key) {
   const auto position = records_.find(key);

@@ -76,6 +76,8 @@ class Catalog {
   void renew_revision(CatalogRecord& record);
 
   [[nodiscard]] bool is_full() const { return free_slots_.empty() && slots_.size() >= capacity_; }
+  /// Returns whether further changes would delay those of new records.
+  [[nodiscard]] bool has_write_backlog() const;
   [[nodiscard]] RecordMap& get_records() { return records_; }
   /// Returns the synced record with the lowest revision above `revision`, or nullptr.
   [[nodiscard]] CatalogRecord* find_next_revision(std::uint64_t revision) const;

@@ -16,6 +16,8 @@ constexpr std::int64_t kRecentDataSteps = 30;
 constexpr std::int64_t kCatchUpTimeoutSteps = 300;
 /// How long the repairs that waited for one record of a sensor may start before its next one.
 constexpr std::int64_t kRepairPrioritySteps = 200;
+/// A sensor holds no more, so a longer queue is a backlog.
+constexpr std::size_t kMaxQueuedRecordCount = 8;
 
 float get_chunks_per_cycle(const PlantConfig& plant, double rate_mbit_s) {
   const std::size_t frame_bytes = plant.network.frame_overhead_bytes + sizeof(FrameHeader) + sizeof(RecordChunk) +
@@ -98,8 +100,17 @@ void Collector::schedule_record(const CatalogRecord& record) {
 }
 
 void Collector::schedule_offered_record(const CatalogRecord& record) {
-  if (!exchange_.has_caught_up()) get_channel(record.entry.key).priority_keys.insert(record.entry.key);
+  Channel& channel = get_channel(record.entry.key);
+  if (!exchange_.has_caught_up() || has_backlog(channel)) channel.priority_keys.insert(record.entry.key);
   schedule_record(record);
+}
+
+bool Collector::has_backlog(const Channel& channel) {
+  return channel.queues[static_cast<std::size_t>(Source::kSensor)].size() > kMaxQueuedRecordCount;
+}
+
+bool Collector::is_capturing(const RecordKey& key) const {
+  return participant_.get_cycle() - key.trigger_cycle < post_trigger_cycles_;
 }
 
 void Collector::schedule_unsettled_trigger(RecordKey key) {
@@ -187,8 +198,7 @@ void Collector::start_round() {
     if (!channel.transfer || repair_count >= max_repair_count_ || disk_.is_failing()) continue;
     const Transfer& transfer = *channel.transfer;
     const bool is_sensor_silent = transfer.deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
-    const bool is_capturing = participant_.get_cycle() - transfer.key.trigger_cycle < post_trigger_cycles_;
-    if (!is_sensor_silent && !is_capturing && !is_repairing(channel)) continue;
+    if (!is_sensor_silent && !is_capturing(transfer.key) && !is_repairing(channel)) continue;
     Channel& spare_channel = get_spare_channel(channel);
     if (spare_channel.transfer || !exchange_.has_caught_up()) continue;
     open_next_transfer(spare_channel, channel.queues, Source::kPeer);
@@ -221,6 +231,13 @@ void Collector::open_channel(Channel& channel, bool may_repair) {
     channel.repair_priority_end_step = step_count_ + kRepairPrioritySteps;
   if (may_repair && step_count_ < channel.repair_priority_end_step)
     open_next_transfer(channel, channel.queues, Source::kPeer);
+  // The sensor lacks most records of a backlog, and needs room for new ones. The backlog advances during a capture.
+  if (!has_backlog(channel)) channel.priority_keys.clear();
+  while (!channel.transfer && !channel.priority_keys.empty() && !is_capturing(*channel.priority_keys.begin())) {
+    std::set<RecordKey> first_key;
+    first_key.insert(channel.priority_keys.extract(channel.priority_keys.begin()));
+    open_first_transfer(channel, first_key, Source::kSensor);
+  }
   open_next_transfer(channel, channel.queues, Source::kSensor);
   if (may_repair) open_next_transfer(channel, channel.queues, Source::kPeer);
 }

@@ -11,8 +11,9 @@ inline constexpr std::int64_t kSourceTimeoutSteps = 1000;
 
 /// Fetches the records that the catalog lacks, from their sensors or from the other archive.
 ///
-/// Each sensor's records are fetched one at a time, oldest first. In each round every open transfer gets a credit for
-/// an equal share of recorder.dump_rate_mbit_s. O(1) in a step without a record to fetch.
+/// Each sensor's records are fetched one at a time, oldest first; in a backlog, the offered ones first. In each round
+/// every open transfer gets a credit for an equal share of recorder.dump_rate_mbit_s. O(1) in a step without a record
+/// to fetch.
 class Collector {
  public:
   Collector(const BootContext& context, Participant& participant, const RecordDisk& disk, Catalog& catalog,
@@ -73,7 +74,8 @@ class Collector {
     std::optional<Transfer> transfer;
     RecordQueues queues;
     /// The offered records and those of unsettled triggers. Only these are fetched while a long catalog of the peer is
-    /// read. A sensor would report any other record lost, although the peer may have it.
+    /// read. A sensor would report any other record lost, although the peer may have it. Later it has
+    /// the offered records of a backlog.
     std::set<RecordKey> priority_keys;
   };
 
@@ -84,6 +86,8 @@ class Collector {
   /// the end of a capture.
   [[nodiscard]] Channel& get_spare_channel(const Channel& channel);
   [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
+  [[nodiscard]] static bool has_backlog(const Channel& channel);
+  [[nodiscard]] bool is_capturing(const RecordKey& key) const;
   void start_round();
   void open_channel(Channel& channel, bool may_repair);
   void open_next_transfer(Channel& channel, RecordQueues& queues, Source source);

@@ -11,6 +11,8 @@ constexpr std::string_view kTemporaryDirectory = "incoming/";
 /// Creating a file locks its directory, and a dump creates the files of all units together (journal/paced-lag.md).
 constexpr int kUnitsPerTemporarySubdirectory = 5;
 constexpr int kMaxSubmissionsPerStep = 8;
+/// Of the queued and pending ones together, beyond which expired records wait.
+constexpr std::size_t kMaxRemovalCount = 256;
 
 std::uint64_t get_file_size(const std::vector<StoredFile>& files, const std::string& path) {
   const auto file = std::ranges::lower_bound(files, path, {}, &StoredFile::path);
@@ -124,7 +126,8 @@ std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageComple
     }
   }
   int budget = kMaxSubmissionsPerStep;
-  for (; budget > 0 && !queued_removals_.empty(); --budget, queued_removals_.pop_front()) {
+  const int job_budget = std::min<int>(ready_jobs_.size(), budget / 2);
+  for (; budget > job_budget && !queued_removals_.empty(); --budget, queued_removals_.pop_front()) {
     if (!disk_.submit({.tag = make_tag(TagOwner::kStoreRemoval),
                        .operation = StorageOperation::kRemove,
                        .path = queued_removals_.front()})) {
@@ -249,6 +252,10 @@ bool RecordStore::submit_request(JobId job_id, Job& job, StorageRequest request)
 void RecordStore::remove_files(const RecordKey& key, RecordStage stage) {
   const std::string path = get_stored_path(plant_.layout, key, stage);
   queued_removals_.insert(queued_removals_.end(), {path + ".cfg", path + ".dat"});
+}
+
+bool RecordStore::has_removal_backlog() const {
+  return queued_removals_.size() + pending_removals_.size() >= kMaxRemovalCount;
 }
 
 void RecordStore::discard_damaged_record(CatalogRecord& record) {

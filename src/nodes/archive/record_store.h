@@ -42,6 +42,8 @@ class RecordStore {
   void rewrite_config(CatalogRecord& record);
 
   void remove_files(const RecordKey& key, RecordStage stage);
+  /// Returns whether further removals would delay the jobs.
+  [[nodiscard]] bool has_removal_backlog() const;
   /// Makes the record pending again. What is left of its data file stays, without a configuration file.
   void discard_damaged_record(CatalogRecord& record);
 

@@ -1,6 +1,28 @@
 #include "nodes/archive/retention.h"
 
+#include <cinttypes>
+#include <cstdio>
+
 namespace peerex {
+
+std::set<RecordKey> list_unindexed_records(const Catalog::RecordMap& records, const Layout& layout,
+                                           std::span<const StoredFile> files) {
+  std::set<RecordKey> keys;
+  for (const StoredFile& file : files) {
+    int unit_number = 0;
+    int sensor_number = 0;
+    RecordKey key;
+    // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): no file is deleted by any other name than the
+    // key's.
+    if (std::sscanf(file.path.c_str(), "%*[a-z]/u%3d_s%2d_%18" SCNd64, &unit_number, &sensor_number,
+                    &key.trigger_cycle) != 3)
+      continue;
+    key.unit = unit_number - 1;
+    key.sensor_index = sensor_number - 1;
+    if (is_valid(key, layout) && !records.contains(key)) keys.insert(key);
+  }
+  return keys;
+}
 
 std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, const RecordKey& key,
                                             int retention_count) {
@@ -13,9 +35,7 @@ std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, c
     // A record that this archive has lost is as valuable as the peer's copy, from which it will be repaired.
     const bool is_repairable = record.peer_entry && record.peer_entry->stage == RecordStage::kComplete;
     const RecordStage stage = is_repairable ? RecordStage::kComplete : record.entry.stage;
-    const bool has_unreported_outcome = record.entry.stage != RecordStage::kTriggered && !record.has_synced_outcome();
-    if (!record.is_busy && !has_unreported_outcome && newer.expires(stage, retention_count))
-      expired_keys.push_back(position->first);
+    if (is_deletable(record) && newer.expires(stage, retention_count)) expired_keys.push_back(position->first);
     if (record.has_synced_outcome()) newer.add_stage(record.entry.stage);
   }
   return expired_keys;

@@ -21,6 +21,15 @@ struct OutcomeCounts {
   }
 };
 
+/// Returns whether no job uses the record's files, and its outcome, if any, can have been reported.
+[[nodiscard]] inline bool is_deletable(const CatalogRecord& record) {
+  return !record.is_busy && (record.entry.stage == RecordStage::kTriggered || record.has_synced_outcome());
+}
+
+/// Returns the keys of those `files` of a present sensor's records that have no element in `records`.
+[[nodiscard]] std::set<RecordKey> list_unindexed_records(const Catalog::RecordMap& records, const Layout& layout,
+                                                         std::span<const StoredFile> files);
+
 /// Returns the idle records of `key`'s sensor that have expired. Only this archive's synced outcomes count.
 [[nodiscard]] std::vector<RecordKey> list_expired_records(const Catalog::RecordMap& records, const RecordKey& key,
                                                           int retention_count);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include "core/static_vector.h"
 
 #include "core/signals.h"
 #include "nodes/records/record.h"
@@ -50,10 +51,14 @@ struct RecordCredit {
 };
 
 enum class ChunkKind : std::uint8_t {
-  kData,         ///< The tail holds the samples of chunk `chunk_index`.
-  kOffer,        ///< The source holds the record. If that is of an earlier run, the tail has its RecordSettings.
-  kUnavailable,  ///< The source has no sample of the record; `extent` is unset.
+  kData,   ///< The tail holds the samples of chunk `chunk_index`.
+  kOffer,  ///< The source holds the record. If that is of an earlier run, the tail has its RecordSettings.
+  /// The source has no sample of the record; `extent` is unset. A sensor's tail has SkippedTriggers.
+  kUnavailable,
 };
+
+/// The next unsettled triggers that a sensor has not captured because its spool was full.
+using SkippedTriggers = StaticVector<Cycle, 32>;
 
 struct RecordChunk {
   static constexpr Topic kTopic = Topic::kRecordChunk;

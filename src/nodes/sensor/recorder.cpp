@@ -175,6 +175,17 @@ RecordLossReason Recorder::get_loss_reason(Cycle trigger_cycle) const {
                                                    : RecordLossReason::kTriggerMissed;
 }
 
+SkippedTriggers Recorder::list_skipped_triggers(Cycle previous_cycle) const {
+  SkippedTriggers cycles;
+  for (const auto& trigger : announcer_.get_triggers()) {
+    if (cycles.size() == cycles.capacity()) break;
+    if (trigger.cycle > previous_cycle && trigger.is_accepted() && !trigger.is_settled() &&
+        get_loss_reason(trigger.cycle) == RecordLossReason::kSpoolFull)
+      cycles.push_back(trigger.cycle);
+  }
+  return cycles;
+}
+
 template <typename Archive>
 void Recorder::serialize(Archive& archive) {
   archive(boot_index_, resume_index_, next_capture_id_, closed_triggers_);

@@ -34,6 +34,8 @@ class Recorder {
   [[nodiscard]] Capture* find_capture(Cycle trigger_cycle);
   /// Returns why a trigger has no capture.
   [[nodiscard]] RecordLossReason get_loss_reason(Cycle trigger_cycle) const;
+  /// Returns those after `previous_cycle`.
+  [[nodiscard]] SkippedTriggers list_skipped_triggers(Cycle previous_cycle) const;
   void close_capture(Capture& capture);
   /// Repeats the removals that a disk fault may have prevented.
   void remove_closed_spools();

@@ -41,10 +41,11 @@ void Uploader::receive_credit(const RecordCredit& credit, NodeId archive) {
       // The archive needs the settings before it completes the record.
       if (has_earlier_settings(*capture)) write_offer(*capture);
     } else {
+      const SkippedTriggers cycles = recorder_.list_skipped_triggers(trigger_cycle);
       Writer<RecordChunk>(participant_)
-          .write(
+          .write_with_tail(
               {.key = credit.key, .kind = ChunkKind::kUnavailable, .reason = recorder_.get_loss_reason(trigger_cycle)},
-              {.destination = archive});
+              std::as_bytes(std::span(cycles.data(), cycles.size())), {.destination = archive});
     }
   } else if (Capture* capture = recorder_.find_capture(trigger_cycle);
              capture != nullptr && credit.kind == CreditKind::kRelease) {
