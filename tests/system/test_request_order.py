@@ -2,17 +2,20 @@
 
 import json
 import os
+import select
 import signal
 import socket
 import struct
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
+from background import read_process_table
 from distributed_clients import advance_plant, connect_clients, wait_for_redundancy
-from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, prepare_hosts
+from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, has_stopped, prepare_hosts, read_log
 from program import PROGRAM, run_peerex, wait_until
 from running_plant import SMALL_PLANT, start_plant
 
@@ -69,6 +72,55 @@ def test_write_that_waits_for_the_log_is_superseded_by_a_later_one(has_waiting_r
             wait_until(write_twice, TIMEOUT_S)
             advance_plant(hosts, 100)
             assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
+
+
+@pytest.mark.parametrize("changes_executor", [False, True])
+def test_write_that_waits_at_a_cut_off_host_does_not_replace_a_later_one(changes_executor):
+    with prepare_hosts(SHARES_WITHOUT_RACKS) as hosts, ExitStack() as stack:
+        hosts.start_hosts(*"abc")
+        executor = wait_for_redundancy(hosts)["run"]["simulator_host"]
+        follower, other_follower = sorted(set(hosts.addresses) - {executor})
+        hosts.proxy.isolated_hosts = {follower}
+        # The host ends the wait of all its writes 1.5 s after the cut, however recent they are.
+        old_writes = []
+        for _ in range(1 if changes_executor else 32):
+            old_writes.append(write_modbus(stack, hosts.addresses[follower], hosts.modbus_port, 1.03))
+            if select.select(old_writes, [], [], CLIENT_TIMEOUT_S if changes_executor else 0.05)[0]:
+                break
+        if not changes_executor:
+            assert not any(is_acknowledged(write) for write in old_writes)
+        wait_until(lambda: is_acknowledged(write_modbus(stack, hosts.addresses[executor], hosts.modbus_port, 0.99)))
+        if changes_executor:
+            hosts.signal_host(executor, signal.SIGTERM)
+            wait_until(lambda: f"its simulator on host {other_follower}" in read_log(other_follower)
+                       or hosts.processes[executor].poll() is not None, TIMEOUT_S)
+        hosts.proxy.isolated_hosts = set()
+        advance_plant(hosts, 200, follower)
+        assert connect_clients(hosts, follower).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
+
+
+@pytest.mark.parametrize("retry_gateway_index", [0, 1])
+@pytest.mark.parametrize("has_newer_setpoint", [False, True])
+def test_retry_of_an_attempt_that_was_read_after_a_pause_replaces_no_newer_setpoint(has_newer_setpoint,
+                                                                                    retry_gateway_index):
+    with start_plant(*SMALL_PLANT) as plant:
+        process_id = read_process_table(plant.directory)["gateway1"]
+        plant.inject_fault("pause", "gateway1")
+        wait_until(lambda: has_stopped(process_id), TIMEOUT_S)
+        with closing(HTTPConnection("127.0.0.1", plant.http_port, timeout=TIMEOUT_S)) as connection:
+            connection.request("POST", f"/api/v1/{SETPOINT_PATH}", json.dumps(OLD_REQUEST),
+                               {"Authorization": f"Bearer {plant.token}"})
+            time.sleep(CLIENT_TIMEOUT_S)
+            if has_newer_setpoint:
+                wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 0.99}, 1)[0] == 200, TIMEOUT_S)
+            end_ms = plant.fetch_json("status", 1)["plant_ms"] + 50
+            wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
+            plant.run_command("clear")
+            assert connection.getresponse().status == 504
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
+        status, _ = plant.send_request(SETPOINT_PATH, OLD_REQUEST, retry_gateway_index)
+        assert (status, plant.fetch_json(SETPOINT_PATH)["value_pu"]) == ((504, 0.99) if has_newer_setpoint
+                                                                         else (200, 1.03))
 
 
 @pytest.mark.parametrize("command", [("user", "remove", "ann"), ("user", "add", "bob"), ("fault", "crash", "u01.c1")],

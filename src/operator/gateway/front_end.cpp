@@ -42,6 +42,8 @@ constexpr std::chrono::milliseconds kRecordTimeout{500};
 constexpr std::chrono::seconds kAuditTimeout{2};
 /// Shorter than kRecordTimeout and than any failover.
 constexpr std::chrono::milliseconds kMaxStepInterval{250};
+/// A request can have waited in a socket during several pauses.
+constexpr std::size_t kMinRememberedPauseCount = 64;
 /// A quarter of a unit's request queue. No other host knows a stored attempt until it is recorded.
 constexpr std::size_t kMaxConcurrentRecordCount = RequestQueue::kCapacity / 4;
 /// Twice the longest segment of a running plant. A greater difference comes from a fault of a gateway's clock.
@@ -73,6 +75,12 @@ Awaitable<void> wait_for_timer(std::shared_ptr<asio::steady_timer> timer) {
 Awaitable<std::shared_ptr<void>> reserve_outgoing_connection() {
   thread_local CoroutineMutex reservations(get_open_file_limit() / 8);
   return reservations.acquire_lock();
+}
+
+Awaitable<void> wait_until_supersedable(WallTime arrival_time) {
+  // The second half covers the error of the offsets between the hosts' clocks.
+  asio::steady_timer timer(co_await asio::this_coro::executor, arrival_time + 2 * kMinClientTimeout);
+  co_await timer.async_wait(use_awaitable);
 }
 
 Awaitable<void> sleep_for(std::chrono::milliseconds duration) {
@@ -173,6 +181,7 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
   }
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
+  const std::uint64_t arrival_version = get_version_at_arrival(unit, arrival_time);
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   bool is_recorded = true;
@@ -181,6 +190,7 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     if (stored) is_recorded = co_await record_stored_attempt(*stored);
   }
   bool is_answered_by_step = false;
+  bool may_reach_log = false;
   if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (is_superseded || !is_recorded) {
@@ -191,6 +201,7 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     outcome.reply = *pending->reply;
     is_answered_by_step = pending->reply_time_ns.has_value();
     outcome.is_host_unavailable = pending->is_host_unavailable;
+    may_reach_log = options_.log_timeout && !is_answered_by_step && !outcome.is_host_unavailable;
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
     outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
   }
@@ -199,8 +210,17 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     model_text_.clear();
   }
   // Every retry of an id that a gateway has generated counts as declared.
-  if (outcome.reply.result == SetpointResult::kUnknown && !is_gateway_request_id(outcome.request_id))
+  if (outcome.reply.result == SetpointResult::kUnknown && !is_gateway_request_id(outcome.request_id)) {
+    // The client of a late attempt can have given up long ago, and a step records only the present version.
+    const bool is_late = arrival_time < get_resume_time() ||
+                         (!is_answered_by_step && std::chrono::steady_clock::now() > arrival_time + kMinClientTimeout);
+    if (is_late && is_valid) {
+      unrecorded_attempts_.add_attempt({unit, mode, value_pu, request_id, arrival_version});
+      co_await unrecorded_attempts_.write_changes();
+    }
     co_await record_unknown_result(submission, request, is_answered_by_step);
+  }
+  if (may_reach_log && outcome.reply.result == SetpointResult::kUnknown) co_await wait_until_supersedable(arrival_time);
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
   statistics_.add_result(outcome.reply.result, outcome.latency_ns);
@@ -244,13 +264,20 @@ Awaitable<bool> FrontEnd::is_superseded_in_pause(UnitId unit, WallTime arrival_t
       last_arrival_times_[unit] > arrival_time;
 }
 
+std::uint64_t FrontEnd::get_version_at_arrival(UnitId unit, WallTime arrival_time) {
+  record_versions_before_pause();
+  const auto pause = versions_before_pauses_.lower_bound(arrival_time);
+  return pause != versions_before_pauses_.end() ? pause->second[unit] : model_.get_known_version(unit);
+}
+
 void FrontEnd::record_versions_before_pause() {
   const auto [pause, is_new] = versions_before_pauses_.try_emplace(get_resume_time());
   if (!is_new) return;
   for (const UnitId unit : get_unit_ids(model_.get_plant().layout))
     pause->second.push_back(model_.get_known_version(unit));
-  versions_before_pauses_.erase(versions_before_pauses_.begin(),
-                                versions_before_pauses_.lower_bound(pause->first - kMaxWaitInPause));
+  while (versions_before_pauses_.size() > kMinRememberedPauseCount &&
+         versions_before_pauses_.begin()->first < pause->first - kMaxWaitInPause)
+    versions_before_pauses_.erase(versions_before_pauses_.begin());
 }
 
 Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(ClientRequest request,
@@ -304,8 +331,8 @@ Awaitable<void> FrontEnd::store_stalled_attempt(std::shared_ptr<PendingRequest> 
 Awaitable<void> FrontEnd::store_lost_attempt(const SetpointSubmission& submission) {
   const std::string& request_id = submission.request_id;
   if (request_id.empty() || is_gateway_request_id(request_id) || !std::isfinite(submission.value_pu)) co_return;
-  unrecorded_attempts_.add_attempt(
-      {submission.unit, submission.mode, submission.value_pu, request_id, model_.get_known_version(submission.unit)});
+  unrecorded_attempts_.add_attempt({submission.unit, submission.mode, submission.value_pu, request_id,
+                                    get_version_at_arrival(submission.unit, submission.arrival_time)});
   co_await unrecorded_attempts_.write_changes();
 }
 

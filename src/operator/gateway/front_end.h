@@ -149,6 +149,8 @@ class FrontEnd {
 
   /// Returns whether a request has waited in a stopped process, and a newer write for `unit` may exist.
   [[nodiscard]] Awaitable<bool> is_superseded_in_pause(UnitId unit, WallTime arrival_time);
+  /// Returns a version of `unit` that each setpoint exceeds which was requested after `arrival_time`.
+  [[nodiscard]] std::uint64_t get_version_at_arrival(UnitId unit, WallTime arrival_time);
   /// Has both gateways record that an attempt of `submission` has ended as unknown. `is_recorded`: this gateway's step
   /// has given that result, and so has recorded it.
   [[nodiscard]] Awaitable<void> record_unknown_result(SetpointSubmission submission, ClientRequest request,
@@ -217,6 +219,9 @@ class FrontEnd {
 /// Waits until the gateway may open another connection to the simulator or to a gateway, which it must close before it
 /// destroys the result. These connections take at most an eighth of its descriptors.
 [[nodiscard]] Awaitable<std::shared_ptr<void>> reserve_outgoing_connection();
+/// Delays the result `unknown` of a write that may still be on its way to the log, until the client's next write would
+/// supersede it.
+[[nodiscard]] Awaitable<void> wait_until_supersedable(WallTime arrival_time);
 [[nodiscard]] Awaitable<void> sleep_for(std::chrono::milliseconds duration);
 
 }  // namespace peerex

@@ -110,6 +110,7 @@ Awaitable<std::optional<HttpResponse>> forward_setpoint(const HttpCall& call, co
   ForwardingResult result = co_await forward_call(call, http::verb::post, kWriteTimeout);
   if (!result.is_sent || result.response) co_return std::move(result.response);
   co_await call.front_end.store_lost_attempt(submission);
+  co_await wait_until_supersedable(call.arrival_time);
   co_return make_json_response(
       {{"result", get_name(SetpointResult::kUnknown)},
        {"reason", get_name(ReplyReason::kTimeout)},

@@ -44,6 +44,11 @@ std::optional<UnrecordedAttempts::Table> UnrecordedAttempts::read_attempts(const
 }
 
 bool UnrecordedAttempts::add_attempt(const UnrecordedAttempt& attempt) {
+  const auto earlier = attempts_.find({attempt.unit, attempt.request_id});
+  if (earlier != attempts_.end() && attempt.known_version < earlier->second.known_version) {
+    earlier->second.known_version = attempt.known_version;
+    has_changes_ = true;
+  }
   const bool is_added =
       attempts_.size() < kCapacity && attempts_.try_emplace({attempt.unit, attempt.request_id}, attempt).second;
   has_changes_ |= is_added;

@@ -9,7 +9,8 @@
 
 namespace peerex {
 
-/// An attempt that a front end has read while its gateway ran no step, as after the loss of the simulator's host.
+/// An attempt that a front end has read late, or while its gateway ran no step, as after the loss of the simulator's
+/// host.
 struct UnrecordedAttempt {
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
@@ -30,7 +31,7 @@ class UnrecordedAttempts {
   UnrecordedAttempts(const std::filesystem::path& directory, const Layout& layout, NodeId gateway,
                      AttemptWriteCounts& write_counts);
 
-  /// Returns false if an earlier attempt has the same id, or if kCapacity is reached.
+  /// Returns false if kCapacity is reached, or if an earlier attempt has the same id; that keeps the lower version.
   bool add_attempt(const UnrecordedAttempt& attempt);
   void remove_attempt(UnitId unit, const std::string& request_id);
   [[nodiscard]] bool has_own_attempt(UnitId unit, const std::string& request_id) const {

@@ -49,6 +49,8 @@ inline constexpr std::size_t kMaxControlPacketBytes = 196'608;
 /// A setpoint request that waited longer, as in the socket of a paused gateway, is not injected: its client may have
 /// timed out and written a newer value through the other gateway.
 inline constexpr std::chrono::seconds kMaxRequestAge{1};
+/// No client gives a write up sooner, so a write for the same unit that arrives this much later supersedes it.
+inline constexpr std::chrono::milliseconds kMinClientTimeout{250};
 
 /// After the reply to kEcho, each packet holds frames: this header, and then `size` bytes of payload.
 struct EchoFrameHeader {

@@ -11,7 +11,7 @@ namespace {
 using nlohmann::json;
 
 /// Each write expires a fixed time after its arrival at a gateway.
-constexpr TimeNs kMinClientTimeoutNs = 250 * kMillisecond;
+constexpr TimeNs kMinClientTimeoutNs = std::chrono::nanoseconds(kMinClientTimeout).count();
 
 std::optional<TimeNs> find_expiry_ns(const json& request) {
   const auto expiry = request.find("expiry_time");
