@@ -1,4 +1,4 @@
-# Sustained triggers every few milliseconds delay the outcomes (open)
+# Sustained triggers every few milliseconds delay the outcomes
 
 **Found by** a model that tested large archives.
 
@@ -10,6 +10,6 @@ For 19 s, every 12 ms on one unit and every 50 ms on 8 pass.
 **Cause,** by reading. An archive opens at most one transfer for each sensor in a round of 10 cycles, oldest first, also for a record that the sensor could not keep. Faster triggers
 make the queue grow.
 
-**Not attempted.** A sensor would have to report many lost records in one message, which changes the protocol.
+**Fix.** A sensor now reports [many skipped triggers in one message](trigger-backlog-loses-new-records.md). Both cases above pass.
 
-**Test:** `test_sustained_triggers_get_their_outcomes_within_the_time_limit` is expected to fail.
+**Test:** `test_sustained_triggers_get_their_outcomes_within_the_time_limit`.
