@@ -9,6 +9,7 @@
 
 #include "core/error.h"
 #include "core/file.h"
+#include "core/file_tree.h"
 #include "core/parallel_tasks.h"
 #include "storage/unreadable_files.h"
 
@@ -41,6 +42,7 @@ std::vector<StoredFile> DataDirectory::list_files() const {
 }
 
 void DataDirectory::add_files(const fs::path& path, std::vector<StoredFile>& files) const {
+  if (path.filename() == "lost+found") return;
   std::vector<fs::path> children;
   try_read(path, [&] {
     const fs::file_status status = fs::status(path);
@@ -66,7 +68,7 @@ void DataDirectory::try_read(const fs::path& path, const std::function<void()>& 
 }
 
 void DataDirectory::replace_content(const InitialFiles& files) const {
-  fs::remove_all(path_);
+  clear_directory(path_);
   write_files(files);
   sync_files(files);
 }

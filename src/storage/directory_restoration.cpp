@@ -1,6 +1,11 @@
 #include "storage/directory_restoration.h"
+
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include "core/error.h"
 #include "core/file.h"
+#include "core/file_tree.h"
 #include "core/parallel_tasks.h"
 #include "storage/data_directory.h"
 #include "storage/file_verifier.h"
@@ -13,13 +18,18 @@ namespace fs = std::filesystem;
 /// Concurrent syncs share the device's cache flushes.
 constexpr int kThreadCount = 32;
 
-/// Deletes all but the directories and the regular files in `kept_paths`. It follows no symbolic link.
-void remove_other_files(const fs::path& directory, const std::set<fs::path>& kept_paths) {
+/// Deletes all but the directories and the regular files in `kept_paths`. A symbolic link to a directory counts as one.
+/// Of the files with one inode it keeps only the first, because the archives' copies must be independent.
+void remove_other_files(const fs::path& directory, const std::set<fs::path>& kept_paths,
+                        std::set<std::pair<dev_t, ino_t>>& kept_inodes) {
   for (const fs::directory_entry& entry : std::vector<fs::directory_entry>(fs::directory_iterator(directory), {})) {
-    const fs::file_status status = entry.symlink_status();
-    if (is_directory(status) && !kept_paths.contains(entry)) {
-      remove_other_files(entry, kept_paths);
-    } else if (!is_regular_file(status) || !kept_paths.contains(entry)) {
+    if (entry.path().filename() == "lost+found") continue;
+    struct stat status {};
+    check_system_call(lstat(entry.path().c_str(), &status), "cannot read the status of " + entry.path().string());
+    if (entry.is_directory() && !kept_paths.contains(entry)) {
+      remove_other_files(entry, kept_paths, kept_inodes);
+    } else if (!S_ISREG(status.st_mode) || !kept_paths.contains(entry) ||
+               !kept_inodes.emplace(status.st_dev, status.st_ino).second) {
       fs::remove_all(entry);
     }
   }
@@ -55,6 +65,7 @@ void restore_node_directories(const HostEnvironment& environment, const Checkpoi
   const std::vector<SavedFiles>& disks = get_valid_disks(checkpoint, layout);
   std::vector<std::tuple<fs::path, const SavedFile*, NodeId>> files;
   std::set<fs::path> directories;
+  std::set<std::pair<dev_t, ino_t>> kept_inodes;
   for (int node = 0; node < layout.get_node_count(); ++node) {
     const fs::path directory = DataDirectory(environment, node).get_path();
     std::set<fs::path> paths;
@@ -63,7 +74,7 @@ void restore_node_directories(const HostEnvironment& environment, const Checkpoi
       paths.insert(path);
       directories.insert(path.parent_path());
     }
-    if (exists(directory)) remove_other_files(directory, paths);
+    if (exists(directory)) remove_other_files(directory, paths, kept_inodes);
     if (layout.get_role(node) != NodeRole::kBridge) directories.insert(directory);
   }
   for (const fs::path& directory : directories) fs::create_directories(directory);
@@ -73,9 +84,8 @@ void restore_node_directories(const HostEnvironment& environment, const Checkpoi
   });
   const fs::path nodes_directory = environment.run_directory / "nodes";
   std::vector<fs::path> changed_directories{environment.run_directory, nodes_directory};
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(nodes_directory)) {
-    if (entry.is_directory()) changed_directories.push_back(entry);
-  }
+  for (const fs::path& path : list_tree(nodes_directory).directories)
+    changed_directories.push_back(nodes_directory / path);
   run_parallel_tasks(changed_directories.size(), kThreadCount,
                      [&](std::size_t index) { sync_directory(changed_directories[index]); });
 }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/error.h"
+#include "core/file_tree.h"
 #include "core/parallel_tasks.h"
 #include "storage/data_directory.h"
 
@@ -45,9 +46,7 @@ std::vector<std::uint32_t> list_checksums(ByteView content) {
 std::vector<fs::path> list_stored_files(const fs::path& directory) {
   std::vector<fs::path> paths;
   if (!is_directory(directory)) return paths;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
-    if (entry.is_regular_file()) paths.push_back(entry);
-  }
+  for (const fs::path& path : list_tree(directory).files) paths.push_back(directory / path);
   return paths;
 }
 

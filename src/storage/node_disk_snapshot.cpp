@@ -1,4 +1,6 @@
 #include <ranges>
+
+#include "core/file_tree.h"
 #include "storage/node_disk.h"
 
 namespace peerex {
@@ -36,10 +38,8 @@ std::set<fs::path> NodeDisk::list_earlier_files(std::uint32_t number) const {
   std::set<fs::path> paths;
   if (verifier_ != nullptr) {
     for (const fs::path& path : verifier_->list_files()) paths.insert(path);
-  } else if (exists(directory_)) {
-    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory_)) {
-      if (entry.is_regular_file()) paths.insert(entry);
-    }
+  } else {
+    for (const fs::path& path : list_tree(directory_).files) paths.insert(directory_ / path);
   }
   for (const UndoRecord& record : std::views::reverse(undo_log_)) {
     if (is_request_before(record.request_number, number)) break;

@@ -2,23 +2,16 @@
 
 #include <algorithm>
 
+#include "core/diagnostic.h"
 #include "core/file.h"
-#include "core/state_archive.h"
-#include "history/checksum.h"
+#include "core/file_tree.h"
 
 namespace peerex {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// The name has the format's version. The file is this many digits of checksum, and a CheckpointManifest.
-constexpr const char* kManifestName = "manifest-1";
-constexpr std::size_t kChecksumSize = 32;
-
-bool is_inside_directory(const CheckpointFile& file) {
-  const fs::path path = file.path;
-  return path.is_relative() && path.has_filename() && std::ranges::count(path, "..") == 0;
-}
+constexpr std::chrono::seconds kReloadInterval{1};
 
 std::string_view view_text(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
 
@@ -29,20 +22,38 @@ bool is_same_file(const fs::path& path, const fs::path& other) {
 
 void replace_link(const fs::path& target, const fs::path& path) {
   remove(path);
-  create_hard_link(target, path);
+  link_or_copy_file(target, path);
 }
 
 }  // namespace
 
 CheckpointStore::CheckpointStore(fs::path path, std::uint64_t identifier)
     : path_(std::move(path)), identifier_(identifier) {
-  const std::string text = try_read_file(path_ / kManifestName).value_or("");
-  const ByteView content = std::as_bytes(std::span(text)).subspan(std::min(kChecksumSize, text.size()));
-  if (!text.starts_with(compute_checksum_text(content))) return;
-  auto manifest = std::make_shared<CheckpointManifest>();
-  load_state_bytes(content, *manifest);
-  const auto is_usable = [&](const auto& file) { return is_inside_directory(file) && exists(get_file_path(file.id)); };
-  if (manifest->identifier == identifier && std::ranges::all_of(manifest->files, is_usable)) manifest_ = manifest;
+  load_manifest();
+}
+
+void CheckpointStore::load_manifest() try {
+  std::optional<CheckpointManifest> manifest = read_checkpoint_manifest(path_);
+  const auto has_file = [&](const CheckpointFile& file) { return exists(get_file_path(file.id)); };
+  if (manifest && manifest->identifier == identifier_ && std::ranges::all_of(manifest->files, has_file)) {
+    for (const ContentId& id : unreadable_ids_) std::ignore = try_read_file(get_file_path(id));
+    const std::scoped_lock lock(manifest_mutex_);
+    manifest_ = std::make_shared<CheckpointManifest>(std::move(*manifest));
+    unreadable_ids_.clear();
+  }
+  reload_time_.reset();
+} catch (const std::system_error& error) {
+  schedule_reload(error);
+}
+
+void CheckpointStore::schedule_reload(const std::system_error& error) {
+  if (!reload_time_) print_diagnostic("peerex: warning: {}; the file is kept, and will be read again\n", error.what());
+  reload_time_ = std::chrono::steady_clock::now() + kReloadInterval;
+}
+
+void CheckpointStore::reload_unreadable_checkpoint() {
+  const std::scoped_lock lock(change_mutex_);
+  if (reload_time_ && *reload_time_ <= std::chrono::steady_clock::now()) load_manifest();
 }
 
 std::shared_ptr<const CheckpointManifest> CheckpointStore::get_manifest() const {
@@ -62,6 +73,12 @@ std::uint64_t CheckpointStore::get_previous_log_index() const {
 
 fs::path CheckpointStore::get_file_path(const ContentId& id) const { return path_ / format_content_id(id); }
 
+std::optional<std::string> CheckpointStore::read_file(const fs::path& path) const {
+  const auto manifest = get_manifest();
+  const CheckpointFile* const file = manifest ? manifest->find_file(path.native()) : nullptr;
+  return file != nullptr ? std::optional(peerex::read_file(get_file_path(file->id))) : std::nullopt;
+}
+
 void CheckpointStore::add_checkpoint(CheckpointInfo info, const fs::path& directory,
                                      const std::vector<std::string>& paths) {
   const std::scoped_lock lock(change_mutex_);
@@ -77,6 +94,7 @@ void CheckpointStore::add_checkpoint(CheckpointInfo info, const fs::path& direct
     if (is_same_file(directory / path, get_file_path(file.id))) continue;
     const fs::path link_path = path_ / "link.tmp";
     replace_link(directory / path, link_path);
+    if (!is_same_file(directory / path, link_path)) sync_file(link_path);
     const StateBytes content = read_file_bytes(link_path);
     file = {path, compute_content_id(content), content.size()};
     rename(link_path, get_file_path(file.id));
@@ -86,14 +104,15 @@ void CheckpointStore::add_checkpoint(CheckpointInfo info, const fs::path& direct
 
 bool CheckpointStore::copy_checkpoint(const CheckpointManifest& manifest, const FileSource& source) {
   const std::scoped_lock lock(change_mutex_);
-  if (manifest.identifier != identifier_ || !std::ranges::all_of(manifest.files, is_inside_directory)) return false;
+  if (manifest.identifier != identifier_ || !manifest.has_confined_paths()) return false;
   if (manifest.info <= find_checkpoint()) return true;
   create_durable_directories(path_);
   for (const CheckpointFile& file : manifest.files) {
-    if (exists(get_file_path(file.id))) continue;
+    if (!unreadable_ids_.contains(file.id) && exists(get_file_path(file.id))) continue;
     const std::optional<StateBytes> content = source(file);
     if (!content || compute_content_id(*content) != file.id) return false;
-    replace_file(get_file_path(file.id), view_text(*content));
+    replace_file(get_file_path(file.id), view_text(*content), get_checkpoint_file_mode(file.path));
+    unreadable_ids_.erase(file.id);
   }
   install_manifest(manifest);
   return true;
@@ -108,6 +127,8 @@ std::optional<CheckpointInfo> CheckpointStore::restore_checkpoint(const fs::path
     const fs::path path = directory / file.path;
     if (directories.insert(path.parent_path()).second) create_durable_directories(path.parent_path());
     replace_link(get_file_path(file.id), path);
+    if (!is_same_file(path, get_file_path(file.id))) sync_file(path);
+    if (get_checkpoint_file_mode(file.path) == 0600) permissions(path, fs::perms::owner_read | fs::perms::owner_write);
   }
   for (const fs::path& path : directories) sync_directory(path);
   return manifest->info;
@@ -119,6 +140,7 @@ void CheckpointStore::discard_checkpoint() {
     const std::scoped_lock manifest_lock(manifest_mutex_);
     manifest_ = previous_manifest_ = nullptr;
   }
+  reload_time_.reset();
   remove_all(path_);
 }
 
@@ -128,9 +150,14 @@ std::optional<std::string> CheckpointStore::drop_damaged_checkpoint() {
   if (!manifest) return std::nullopt;
   std::optional<std::string> damaged_path;
   for (const CheckpointFile& file : manifest->files) {
-    const std::optional<std::string> content = try_read_file(get_file_path(file.id));
-    if (content && compute_content_id(std::as_bytes(std::span(*content))) == file.id) continue;
-    remove(get_file_path(file.id));
+    try {
+      const std::optional<std::string> content = try_read_file(get_file_path(file.id));
+      if (content && compute_content_id(std::as_bytes(std::span(*content))) == file.id) continue;
+      remove(get_file_path(file.id));
+    } catch (const std::system_error& error) {
+      unreadable_ids_.insert(file.id);
+      schedule_reload(error);
+    }
     damaged_path = file.path;
   }
   const std::scoped_lock manifest_lock(manifest_mutex_);
@@ -139,10 +166,10 @@ std::optional<std::string> CheckpointStore::drop_damaged_checkpoint() {
 }
 
 void CheckpointStore::install_manifest(CheckpointManifest manifest) {
-  sync_directory(path_);
-  const StateBytes content = save_state_bytes(manifest);
-  replace_file_durably(path_ / kManifestName, compute_checksum_text(content).append(view_text(content)));
-  std::set<fs::path> kept_paths{path_ / kManifestName};
+  write_checkpoint_manifest(path_, manifest);
+  reload_time_.reset();
+  unreadable_ids_.clear();
+  std::set<fs::path> kept_paths{path_ / kCheckpointManifestName};
   {
     const std::scoped_lock lock(manifest_mutex_);
     previous_manifest_ = std::exchange(manifest_, std::make_shared<CheckpointManifest>(std::move(manifest)));

@@ -1,27 +1,14 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
-#include "checkpoint/content_store.h"
-#include "cluster/replication/checkpoint_info.h"
+#include "cluster/replication/checkpoint_manifest.h"
 
 namespace peerex {
-
-struct CheckpointFile {
-  /// Relative to the station's directory.
-  std::string path;
-  ContentId id{};
-  std::uint64_t size = 0;
-};
-
-struct CheckpointManifest {
-  /// See SharedState.
-  std::uint64_t identifier = 0;
-  CheckpointInfo info;
-  std::vector<CheckpointFile> files;
-};
 
 /// One host's newest checkpoint of a station: a manifest, and files that are named by their checksums. Thread-safe.
 /// Errors of the disk throw std::system_error.
@@ -40,6 +27,13 @@ class CheckpointStore {
   /// The files of the checkpoint before the newest remain too, for transfers that are in progress.
   [[nodiscard]] std::filesystem::path get_file_path(const ContentId& id) const;
 
+  /// Returns the content of the checkpoint's file `path`, unverified, or nullopt if it has none.
+  [[nodiscard]] std::optional<std::string> read_file(const std::filesystem::path& path) const;
+
+  /// A checkpoint with a file that cannot be read counts as absent, but stays. This takes it back once all can be read.
+  /// It tries at most once a second.
+  void reload_unreadable_checkpoint();
+
   // See Replication.
   void add_checkpoint(CheckpointInfo info, const std::filesystem::path& directory,
                       const std::vector<std::string>& paths);
@@ -52,13 +46,19 @@ class CheckpointStore {
   [[nodiscard]] bool copy_checkpoint(const CheckpointManifest& manifest, const FileSource& source);
 
  private:
-  /// Requires change_mutex_.
+  // These require change_mutex_.
+  void load_manifest();
+  void schedule_reload(const std::system_error& error);
   void install_manifest(CheckpointManifest manifest);
 
   std::filesystem::path path_;
   std::uint64_t identifier_;
   /// Held for each change or use of the files.
   std::mutex change_mutex_;
+  /// Set after a read error, while there is no manifest_.
+  std::optional<std::chrono::steady_clock::time_point> reload_time_;
+  /// A transfer replaces these files.
+  std::set<ContentId> unreadable_ids_;
   mutable std::mutex manifest_mutex_;
   std::shared_ptr<const CheckpointManifest> manifest_;
   std::shared_ptr<const CheckpointManifest> previous_manifest_;

@@ -306,6 +306,7 @@ class Replication::Implementation {
   bool fetch_checkpoint(int station, const std::stop_token& stop) {
     CheckpointStore* const store = find_store(station);
     if (store == nullptr) return true;
+    store->reload_unreadable_checkpoint();
     Lock lock(mutex_);
     const std::vector<HostId> sources = assigner_.list_checkpoint_sources(station, store->find_checkpoint());
     lock.unlock();
@@ -560,6 +561,10 @@ void Replication::fetch_checkpoint(int station, const std::stop_token& stop) {
 std::optional<CheckpointInfo> Replication::find_checkpoint(int station) const {
   const CheckpointStore* const store = implementation_->find_store(station);
   return store != nullptr ? store->find_checkpoint() : std::nullopt;
+}
+
+const CheckpointStore& Replication::get_checkpoint_store(int station) const {
+  return *implementation_->find_store(station);
 }
 
 std::optional<CheckpointInfo> Replication::restore_checkpoint(int station, const std::filesystem::path& directory) {

@@ -10,6 +10,8 @@
 
 namespace peerex {
 
+class CheckpointStore;
+
 struct ReplicationOptions {
   /// Holds `agreement`, `log-s1` and `replica-s1/`. It must be on the file system of the stations' directories.
   std::filesystem::path directory;
@@ -144,13 +146,15 @@ class Replication {
   /// Copies the newest checkpoint of the live hosts, unless this host has it. Only missing files are sent.
   void fetch_checkpoint(int station, const std::stop_token& stop = {});
   [[nodiscard]] std::optional<CheckpointInfo> find_checkpoint(int station) const;
+  /// Requires that this host has joined, as it has if it has a checkpoint.
+  [[nodiscard]] const CheckpointStore& get_checkpoint_store(int station) const;
   /// Links the files of this host's checkpoint into `directory`, in place of any with their names. Returns nullopt if
   /// it has none; the station then starts from log index 0.
   [[nodiscard]] std::optional<CheckpointInfo> restore_checkpoint(int station, const std::filesystem::path& directory);
   /// Deletes this host's checkpoint, as when it is damaged.
   void discard_checkpoint(int station);
-  /// Verifies the files of this host's checkpoint. If one is damaged, it returns that one's path in a run's directory.
-  /// The host then has no checkpoint, but keeps the intact files for the next transfer.
+  /// Verifies the files of this host's checkpoint. If one is damaged or unreadable, it returns its path in a run's
+  /// directory. The host then has no checkpoint, but deletes only the files that have a wrong checksum.
   [[nodiscard]] std::optional<std::string> drop_damaged_checkpoint(int station);
 
  private:

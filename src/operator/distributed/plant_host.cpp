@@ -5,6 +5,7 @@
 #include "core/cpus.h"
 #include "core/disk_watchdog.h"
 #include "core/error.h"
+#include "operator/distributed/checkpoint_repair.h"
 #include "operator/distributed/legacy_share.h"
 #include "operator/distributed/peer_watcher.h"
 #include "operator/distributed/station_replica.h"
@@ -140,7 +141,9 @@ class PlantHost {
     // Until then, the directory may be another plant's or of a lost branch of the log, and must stay as it is.
     is_log_confirmed_ = is_log_confirmed_ || replication_.is_log_current(0);
     if (!is_log_confirmed_) return false;
-    const std::optional<RunEnd> end = read_run_end(directory_);
+    std::optional<RunEnd> end = read_run_end(directory_);
+    // Until the first run has begun, the shares can start it again.
+    if (!end && legacy_share_.is_preserved()) end.emplace();
     monitor_.update_report([&](ReplicaReport& report) {
       report.cycle_limit = std::max<Cycle>(marked_cycle_limit_, 1);
       report.finished_run_number = end && !has_unreadable_disks_ ? end->number : 0;
@@ -159,7 +162,11 @@ class PlantHost {
     const Epoch epoch = replication_.find_own_epoch(0);
     if (epoch == 0) return false;
     try {
-      if (end && !has_unreadable_disks_ && !may_have_later_run(*end)) return start_run(epoch, *end);
+      if (end && !has_unreadable_disks_ && !may_have_later_run(*end)) {
+        return start_run(epoch, [&] {
+          return end->number == 0 ? legacy_share_.collect_shares() : RunSource{directory_, *end};
+        });
+      }
     } catch (const std::filesystem::filesystem_error& error) {
       if (!wait_until(timeout_ns_, [this] { return replication_.yield_station(0); })) throw;
       log_host_message(fmt::format("another host must start the run: {}", error.what()));
@@ -184,7 +191,7 @@ class PlantHost {
                                [](const ReplicaReport& report) { return report.replica_start_index != 0; });
   }
 
-  bool start_run(Epoch epoch, RunEnd end) {
+  bool start_run(Epoch epoch, const std::function<std::optional<RunSource>()>& get_source) {
     // A live host reports its cycle limit as soon as it has caught up with the agreement.
     Cycle cycle_limit = 0;
     wait_until(timeout_ns_, [&] {
@@ -193,15 +200,13 @@ class PlantHost {
       cycle_limit = highest.cycle_limit;
       return lowest.cycle_limit != 0;
     });
-    if (end.number == 0) {
-      const std::optional<RunEnd> legacy_end = legacy_share_.collect_shares();
-      if (!legacy_end) return false;
-      end = *legacy_end;
-    }
+    const std::optional<RunSource> source = get_source();
+    if (!source) return false;
+    RunEnd end = source->end;
     // Limits that exclude a stored setpoint are refused before the run is announced.
     Scenario scenario = host_.get_scenario();
-    scenario.plant.identifier = find_plant_identifier(directory_, scenario.plant.layout);
-    std::ignore = read_stored_setpoints(directory_, scenario.plant);
+    scenario.plant.identifier = find_plant_identifier(source->directory, scenario.plant.layout);
+    std::ignore = read_stored_setpoints(source->directory, scenario.plant);
 
     const std::optional<LogPoint> log_end =
         replication_.append_entries(0, epoch, {encode_entry({end.number + 1, true})}, -kNever);
@@ -214,9 +219,30 @@ class PlantHost {
       end.is_reported |= report.finished_run_number == end.number && report.is_verdict_reported;
     const Verdict earlier_verdict =
         add_gap_verdict(end.is_reported ? Verdict::kNotExercised : end.verdict, end.log_index);
-    prepare_run_start(directory_, {end.number + 1, log_end->index, earlier_verdict, scenario},
+    prepare_run_start(directory_, source->directory, {end.number + 1, log_end->index, earlier_verdict, scenario},
                       std::max(log_end->horizon_ns, cycle_limit), replication_, options_);
     return true;
+  }
+
+  /// No build could end the run of the checkpoint, so the next one starts from its nodes' present disks.
+  bool replace_interrupted_run(const CheckpointStore& store) {
+    const RunStart start = read_run_start(store);
+    if (legacy_share_.offer_interrupted_run()) {
+      log_host_message(fmt::format(
+          "release 0.4.0 has damaged the checkpoints of run {}; once all hosts are up, the next run starts from the "
+          "newest disks. If the hosts lost power during that run, check the setpoints",
+          start.number));
+    }
+    replication_.fetch_checkpoint(0, exit_request_.get_token());
+    const RunEnd end{start.number, store.find_checkpoint().value().log_index,
+                     combine_verdicts(start.earlier_verdict, Verdict::kNoVerdict)};
+    const Epoch epoch = replication_.find_own_epoch(0);
+    if (epoch == 0 || !has_repaired_inputs(*store.get_manifest()) || may_have_later_run(end)) return false;
+    return start_run(epoch, [&]() -> std::optional<RunSource> {
+      const auto newest = legacy_share_.collect_interrupted_run(replication_.get_quorum().get_members());
+      if (!newest) return std::nullopt;
+      return RunSource{*newest, end};
+    });
   }
 
   void leave_plant() {
@@ -246,6 +272,9 @@ class PlantHost {
     }
     // The log can have refused the others' branch while this host copied their checkpoint.
     std::ignore = replication_.get_status();
+    const CheckpointStore& store = replication_.get_checkpoint_store(0);
+    legacy_share_.preserve_share(store);
+    if (has_repaired_inputs(*store.get_manifest())) return replace_interrupted_run(store);
     RunOptions options = options_;
     std::pair<RunStart, CheckpointInfo> restored;
     try {
@@ -304,6 +333,7 @@ class PlantHost {
       mark_cycle_limit(directory_, timing.first_cycle + result.duration_ns / from_us(timing.cycle_us) + 1);
       write_run_end(directory_, {start.number, replica.get_log_index(), verdict});
       store_runs(start, executor, &result, verdict);
+      try_write(options_, [this] { legacy_share_.remove_preserved_share(); });
       if (const std::set<BootId>& boots = replica.get_stopped_boots(); boots.contains(monitor_.get_boot_id()))
         finished_run_ = {start.number, start.log_index, verdict, boots, router_.get_stop_time_ns() != kNever};
     } catch (const ReplicaRestart& restart) {
@@ -409,10 +439,11 @@ class PlantHost {
 }  // namespace
 
 int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t max_event_count, const RunFunction& run,
-                   const ReadyFunction& on_ready) {
+                   const ReadyFunction& on_ready) try {
   install_stop_handlers();
   const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe", kSecond,
                               DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
+  repair_checkpoint(host.get_directory());
   const std::optional<Verdict> verdict = PlantHost(host, options, max_event_count, run).run_until_stopped(on_ready);
   const std::string text = verdict ? fmt::format("Verdict since `up`: {}\n", get_name(*verdict))
                                    : fmt::format("Only host {} has stopped; other hosts may still run the plant.\n",
@@ -421,6 +452,10 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
   const int exit_status = get_exit_status(verdict.value_or(Verdict::kNoVerdict));
   host.record_exit(exit_status, text, !verdict);
   return exit_status;
+} catch (const ForeignShareError& error) {
+  // With the other hosts' agreement and log, the directory's own plant would refuse it.
+  remove_all(host.get_directory().get_state_directory() / "replication");
+  throw InputError("{}", error.what());
 }
 
 }  // namespace peerex

@@ -2,7 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/checkpoint_format.h"
+#include "core/directory_change.h"
 #include "core/error.h"
+#include "core/file_tree.h"
 #include "history/checksum.h"
 #include "operator/audit/audit_format.h"
 #include "operator/distributed/host_directory.h"
@@ -22,8 +25,9 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr int kFormatVersion = 1;
-/// The files of the state directory that a run inherits, besides those of save_initial_state().
-constexpr std::array kInheritedFileNames{"identity.json", "settled.bin", "triggers.bin", "unarchived.bin"};
+/// The files of the state directory that a run inherits, besides those of copy_node_disks().
+constexpr std::array kInheritedFileNames{"identity.json", "settled.bin", "triggers.bin", "unarchived.bin",
+                                         kShareListName};
 
 PlantDirectory get_initial_state(const PlantDirectory& directory) {
   return PlantDirectory(directory.get_path() / kInitialStateDirectory);
@@ -35,8 +39,8 @@ fs::path get_start_path(const PlantDirectory& directory) {
 
 fs::path get_end_path(const PlantDirectory& directory) { return directory.get_state_directory() / "run_end.json"; }
 
-json read_document(const fs::path& path) try {
-  json document = json::parse(read_file(path));
+json parse_document(const fs::path& path, const std::string& text) try {
+  json document = json::parse(text);
   if (document.at("format_version") != kFormatVersion) {
     throw InputError("{}: expected format_version {}, got {}", path.string(), kFormatVersion,
                      document["format_version"].dump());
@@ -44,6 +48,13 @@ json read_document(const fs::path& path) try {
   return document;
 } catch (const json::exception& error) {
   throw InputError("{}: {}", path.string(), error.what());
+}
+
+json read_document(const fs::path& path) { return parse_document(path, read_file(path)); }
+
+json read_start_document(const CheckpointStore& store) {
+  const fs::path path = get_start_path(PlantDirectory({}));
+  return parse_document(path, store.read_file(path).value_or(""));
 }
 
 Verdict parse_verdict(const json& name) { return parse_enum<Verdict>(name.get<std::string>()).value(); }
@@ -69,10 +80,54 @@ void copy_inherited_files(const PlantDirectory& source, const PlantDirectory& de
   }
 }
 
+RunStart decode_run_start(const json& document) {
+  return {document.at("number"), document.at("log_index"), parse_verdict(document.at("earlier_verdict")),
+          parse_scenario(document.at("scenario").get<std::string>())};
+}
+
+/// Throws InputError if `scenario` is not that of the run.
+RunStart validate_run_start(const json& document, const Scenario& scenario) {
+  RunStart start = decode_run_start(document);
+  if (!has_same_plant(start.scenario, scenario))
+    throw InputError("run {} has another plant than this host's scenario", start.number);
+  if (std::ranges::count(document.at("traffic_checksums"), json(compute_traffic_checksums(scenario).front())) == 0)
+    throw InputError("run {} has other events, operators or another seed than this host's scenario", start.number);
+  return start;
+}
+
+[[noreturn]] void reject_unusable_checkpoint(const RunStart& start) {
+  throw InputError("the checkpoint of run {} is damaged, or another build of peerex has saved it", start.number);
+}
+
+void validate_checkpoint(const CheckpointStore& store, const Scenario& scenario) {
+  const RunStart start = validate_run_start(read_start_document(store), scenario);
+  const std::shared_ptr<const CheckpointManifest> manifest = store.get_manifest();
+  for (const CheckpointFile& file : manifest->files) {
+    try {
+      if (file.path.ends_with(".checkpoint")) std::ignore = read_content_list(store.get_file_path(file.id));
+    } catch (const ForeignCheckpointError&) {
+      reject_unusable_checkpoint(start);
+    }
+  }
+}
+
+/// Gives the directory the ended runs of its initial state, and with `loads_nodes` exactly its disks.
+void load_initial_files(const PlantDirectory& directory, const PlantConfig& plant, bool loads_nodes) {
+  const PlantDirectory initial_state = get_initial_state(directory);
+  DirectoryChange change(directory.get_path());
+  change.copy_tree(initial_state.get_path() / kEndedRunsPath, kEndedRunsPath);
+  if (loads_nodes) load_initial_disks(directory, plant, change);
+  if (const fs::path path = initial_state.get_request_ids_path(); exists(path))
+    change.copy_file(path, path.lexically_relative(initial_state.get_path()));
+  change.commit();
+}
+
 }  // namespace
 
+bool has_replicated_run(const PlantDirectory& directory) { return exists(get_end_path(directory)); }
+
 std::optional<RunEnd> read_run_end(const PlantDirectory& directory) {
-  if (!exists(get_end_path(directory))) return RunEnd();
+  if (!has_replicated_run(directory)) return RunEnd();
   const json document = read_document(get_end_path(directory));
   if (!document.contains("number")) return std::nullopt;
   return {{document["number"], document.at("log_index"), parse_verdict(document.at("verdict")),
@@ -80,7 +135,11 @@ std::optional<RunEnd> read_run_end(const PlantDirectory& directory) {
 }
 
 void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
-  sync_directory_tree(directory.get_path() / "nodes");
+  const fs::path nodes_path = directory.get_path() / "nodes";
+  const FileTree tree = list_tree(nodes_path);
+  for (const fs::path& path : tree.files) sync_file(nodes_path / path);
+  for (const fs::path& path : tree.directories) sync_directory(nodes_path / path);
+  sync_directory(nodes_path);
   for (const fs::path& path : list_durable_state_files(directory)) sync_file(path);
   if (exists(directory.get_audit_directory())) sync_directory(directory.get_audit_directory());
   sync_directory(directory.get_state_directory());
@@ -92,22 +151,26 @@ void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
   replace_file_durably(get_end_path(directory), document.dump(1) + '\n');
 }
 
-void prepare_run_start(const PlantDirectory& directory, RunStart start, Cycle cycle_limit, Replication& replication,
-                       const RunOptions& options) {
+void prepare_run_start(const PlantDirectory& directory, const PlantDirectory& source, RunStart start, Cycle cycle_limit,
+                       Replication& replication, const RunOptions& options) {
   Scenario& scenario = start.scenario;
   const auto traffic_checksums = compute_traffic_checksums(scenario);
   keep_previous_run(directory, false);
   clear_run_directory(directory.get_path(), ExistingRun::kKeepNodeData);
-  scenario.plant.identifier = find_plant_identifier(directory, scenario.plant.layout);
-  prepare_scenario(directory, std::max(cycle_limit, read_marked_cycle_limit(directory, scenario.plant)), scenario,
-                   options);
-  if (scenario.plant.has_used_disks) save_initial_state(directory);
+  scenario.plant.identifier = find_plant_identifier(source, scenario.plant.layout);
+  prepare_scenario(source, std::max(cycle_limit, read_marked_cycle_limit(source, scenario.plant)), scenario, options);
+  if (scenario.plant.has_used_disks) copy_node_disks(source, get_initial_state(directory));
   scenario.initial_state.clear();
-  copy_inherited_files(directory, get_initial_state(directory));
-  copy_audit_log(directory, get_initial_state(directory));
+  copy_inherited_files(source, get_initial_state(directory));
+  copy_audit_log(source, get_initial_state(directory));
+  for (const fs::path& path : list_tree(source.get_path() / kEndedRunsPath).files) {
+    const fs::path link = get_initial_state(directory).get_path() / kEndedRunsPath / path;
+    create_directories(link.parent_path());
+    link_or_copy_file(source.get_path() / kEndedRunsPath / path, link);
+  }
   // A checkpoint has only files, but an empty directory tells a lost disk from that of a new node.
   std::vector<std::string> node_names;
-  for (const fs::path& path : list_run_files(directory.get_path() / "nodes")) node_names.push_back(path.filename());
+  for (const fs::path& path : list_run_files(source.get_path() / "nodes")) node_names.push_back(path.filename());
   const json document{{"format_version", kFormatVersion},      {"number", start.number},
                       {"log_index", start.log_index},          {"earlier_verdict", get_name(start.earlier_verdict)},
                       {"node_directories", node_names},        {"scenario", format_scenario(scenario)},
@@ -125,9 +188,12 @@ std::vector<std::string> list_start_files(const PlantDirectory& directory) {
   return paths;
 }
 
+RunStart read_run_start(const CheckpointStore& store) { return decode_run_start(read_start_document(store)); }
+
 std::pair<RunStart, CheckpointInfo> restore_run(const PlantDirectory& directory, const Scenario& scenario,
                                                 Replication& replication, RunOptions& options) {
   const fs::path& path = directory.get_path();
+  validate_checkpoint(replication.get_checkpoint_store(0), scenario);
   if (read_run_end(directory)) {
     keep_previous_run(directory, false);
     replace_file_durably(get_end_path(directory), json{{"format_version", kFormatVersion}}.dump(1) + '\n');
@@ -135,18 +201,12 @@ std::pair<RunStart, CheckpointInfo> restore_run(const PlantDirectory& directory,
   clear_run_directory(path, ExistingRun::kKeepNodeData);
   // The checkpoint replaces every node's files, so all of them are moved aside if one directory cannot be read.
   if (exists(path / "nodes")) {
-    std::ignore = read_or_quarantine(path, path / "nodes", [&] {
-      std::ignore = std::distance(fs::recursive_directory_iterator(path / "nodes"), {});
-    });
+    std::ignore = read_or_quarantine(path, path / "nodes", [&] { std::ignore = list_tree(path / "nodes"); });
   }
   const CheckpointInfo info = replication.restore_checkpoint(0, path).value();
+  // A later checkpoint may have arrived meanwhile.
   const json document = read_document(get_start_path(directory));
-  RunStart start{document.at("number"), document.at("log_index"), parse_verdict(document.at("earlier_verdict")),
-                 parse_scenario(document.at("scenario").get<std::string>())};
-  if (!has_same_plant(start.scenario, scenario))
-    throw InputError("run {} has another plant than this host's scenario", start.number);
-  if (std::ranges::count(document.at("traffic_checksums"), json(compute_traffic_checksums(scenario).front())) == 0)
-    throw InputError("run {} has other events, operators or another seed than this host's scenario", start.number);
+  RunStart start = validate_run_start(document, scenario);
 
   const PlantDirectory initial_state = get_initial_state(directory);
   for (const std::string name : document.at("node_directories"))
@@ -155,15 +215,13 @@ std::pair<RunStart, CheckpointInfo> restore_run(const PlantDirectory& directory,
   if (start.scenario.plant.has_used_disks) start.scenario.initial_state = initial_state.get_path();
   select_initial_setpoints(read_stored_setpoints(initial_state, start.scenario.plant), start.scenario, options);
   copy_inherited_files(initial_state, directory);
+  load_initial_files(directory, start.scenario.plant, info.time_ns == -kNever);
   if (info.time_ns == -kNever) {
     copy_audit_log(initial_state, directory);
-    remove_all(path / "nodes");
-    if (start.scenario.plant.has_used_disks) load_initial_state(directory);
     return {std::move(start), info};
   }
   options.restore_points = find_restore_points(path, start.scenario.plant, kNever, RestorePurpose::kResume, options);
-  if (options.restore_points.empty())
-    throw InputError("the checkpoint of run {} is damaged, or another build of peerex has saved it", start.number);
+  if (options.restore_points.empty()) reject_unusable_checkpoint(start);
   return {std::move(start), info};
 }
 

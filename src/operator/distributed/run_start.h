@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checker/result.h"
+#include "cluster/replication/checkpoint_store.h"
 #include "cluster/replication/replication.h"
 #include "operator/plant/plant_directory.h"
 #include "simulator/runner/runner.h"
@@ -9,6 +10,9 @@
 // checkpoint and a part of each later one.
 
 namespace peerex {
+
+/// In the state directory of each run: the checksums of the shares from which the plant's data comes; see LegacyShare.
+inline constexpr const char* kShareListName = "shares.json";
 
 struct RunStart {
   /// Counts the plant's runs from 1.
@@ -31,20 +35,26 @@ struct RunEnd {
   bool is_reported = false;
 };
 
+/// Returns whether the directory has ever been given a replicated run's files.
+[[nodiscard]] bool has_replicated_run(const PlantDirectory& directory);
 /// Returns nullopt if the directory has a run in progress.
 [[nodiscard]] std::optional<RunEnd> read_run_end(const PlantDirectory& directory);
 /// First syncs the nodes' disks and all else that the next run inherits.
 void write_run_end(const PlantDirectory& directory, const RunEnd& end);
 
-/// Makes the nodes' disks the initial state of `start`, and this host's checkpoint. No run has reached `cycle_limit`.
-void prepare_run_start(const PlantDirectory& directory, RunStart start, Cycle cycle_limit, Replication& replication,
-                       const RunOptions& options);
+/// Makes the nodes' disks in `source`, which can be `directory`, the initial state of `start`, and this host's
+/// checkpoint. No run has reached `cycle_limit`.
+void prepare_run_start(const PlantDirectory& directory, const PlantDirectory& source, RunStart start, Cycle cycle_limit,
+                       Replication& replication, const RunOptions& options);
 /// Returns the files of the initial state, relative to the directory.
 [[nodiscard]] std::vector<std::string> list_start_files(const PlantDirectory& directory);
 
+/// Returns the start of the run of the checkpoint in `store`, which must exist. Throws InputError.
+[[nodiscard]] RunStart read_run_start(const CheckpointStore& store);
+
 /// Replaces the directory's run by this host's checkpoint, which must exist, and makes `options` continue from it.
-/// Throws InputError if the checkpoint is damaged or another build's, or if `scenario` differs from the run's in more
-/// than having no events.
+/// Throws InputError if the checkpoint is damaged, and before any change if it is another build's or if `scenario`
+/// differs from the run's in more than having no events. After an interruption it can be called again.
 [[nodiscard]] std::pair<RunStart, CheckpointInfo> restore_run(const PlantDirectory& directory, const Scenario& scenario,
                                                               Replication& replication, RunOptions& options);
 

@@ -3,8 +3,11 @@
 #include "cluster/agreement/agreement_file.h"
 #include "cluster/agreement/message_codec.h"
 #include "core/error.h"
+#include "core/file_tree.h"
 #include "nodes/sensor/recorder.h"
+#include "operator/audit/audit_format.h"
 #include "operator/runner/cycle_marker.h"
+#include "operator/runner/initial_state.h"
 #include "operator/service/unarchived_index.h"
 
 namespace peerex {
@@ -106,18 +109,18 @@ Verdict get_unreported_verdict(const json& state) {
   return verdict;
 }
 
-void merge_node_directories(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host) {
+void merge_node_directories(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host,
+                            const PlantDirectory& directory) {
   const Placement& placement = host.get_placement();
   const Layout& layout = host.get_scenario().plant.layout;
-  const PlantDirectory& directory = host.get_directory();
   for (int node = 0; node < layout.get_node_count(); ++node) {
-    if (is_moving_sensor(placement, layout, node)) continue;
     const fs::path path = directory.get_node_directory(layout, node);
-    if (const HostId owner = placement.node_hosts[0][node]; owner != host.get_own_id()) {
-      // The directory of another host's archive is only a cache of some of its files.
-      remove_all(path);
-      if (shares.contains(owner)) move_path(shares.at(owner).get_node_directory(layout, node), path);
-    }
+    const HostId owner = is_moving_sensor(placement, layout, node) ? host.get_own_id() : placement.node_hosts[0][node];
+    // A share has only files, but an empty directory tells a lost disk from that of a new node.
+    if (owner == host.get_own_id() && exists(host.get_directory().get_node_directory(layout, node)))
+      create_directories(path);
+    if (is_moving_sensor(placement, layout, node)) continue;
+    if (shares.contains(owner)) move_path(shares.at(owner).get_node_directory(layout, node), path);
     remove(path / "write_count");
   }
   for (int node = 0; node < layout.get_node_count(); ++node) {
@@ -132,10 +135,12 @@ void merge_record_lists(const std::map<HostId, PlantDirectory>& shares, const js
     if (read_settled_revision(path) >= read_settled_revision(directory.get_settled_records_path()))
       move_path(path, directory.get_settled_records_path());
     // The list of an earlier simulator is out of date.
-    if (!state.at("runs").empty() && state["runs"].back().at("owner") == host)
+    if (!exists(directory.get_unarchived_index_path()) ||
+        (!state.at("runs").empty() && state["runs"].back().at("owner") == host))
       move_path(share.get_unarchived_index_path(), directory.get_unarchived_index_path());
     const fs::path identity_path = "operator/identity.json";
     move_path(share.get_path() / identity_path, directory.get_path() / identity_path);
+    move_path(share.get_request_ids_path(), directory.get_request_ids_path());
   }
   UnarchivedIndex index(directory, plant);
   for (const std::pair<UnitId, Cycle> trigger : state.at("triggers")) {
@@ -154,32 +159,31 @@ std::vector<std::string> list_share_files(const HostDirectory& host) {
   const Layout& layout = host.get_scenario().plant.layout;
   const PlantDirectory& directory = host.get_directory();
   const bool is_whole = !is_legacy_share(directory);
-  if (is_whole && !exists(directory.get_path() / "nodes")) return {};
-  std::vector<fs::path> paths = list_regular_files(directory.get_path() / (is_whole ? "nodes" : kSpoolCopiesPath));
-  for (int node = 0; node < layout.get_node_count() && !is_whole; ++node) {
-    if (placement.node_hosts[0][node] == host.get_own_id() || is_moving_sensor(placement, layout, node))
-      std::ranges::move(list_regular_files(directory.get_node_directory(layout, node)), std::back_inserter(paths));
-  }
-  std::ranges::move(list_durable_state_files(directory), std::back_inserter(paths));
-  if (!is_whole) paths.push_back(directory.get_path() / kLegacyAgreementPath);
   std::vector<std::string> names;
-  names.reserve(paths.size());
-  for (const fs::path& path : paths) names.push_back(path.lexically_relative(directory.get_path()));
+  const auto add_files = [&](const fs::path& root) {
+    for (const fs::path& path : list_tree(root).files)
+      names.push_back((root / path).lexically_relative(directory.get_path()));
+  };
+  add_files(directory.get_path() / (is_whole ? "nodes" : kSpoolCopiesPath));
+  if (is_whole && names.empty()) return {};
+  for (int node = 0; node < layout.get_node_count() && !is_whole; ++node) {
+    // The directory of another host's archive is only a cache of some of its files.
+    if (placement.node_hosts[0][node] == host.get_own_id() || is_moving_sensor(placement, layout, node))
+      add_files(directory.get_node_directory(layout, node));
+  }
+  add_files(directory.get_path() / kEndedRunsPath);
+  for (const fs::path& path : list_durable_state_files(directory))
+    names.push_back(path.lexically_relative(directory.get_path()));
+  if (!is_whole) names.emplace_back(kLegacyAgreementPath);
   std::ranges::sort(names);
   return names;
 }
 
-RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host) {
+RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host,
+                    const PlantDirectory& directory) {
   const PlantConfig& plant = host.get_scenario().plant;
-  const PlantDirectory& directory = host.get_directory();
-  if (shares.empty()) return {};
-  if (const PlantDirectory& whole = shares.begin()->second; !is_legacy_share(whole)) {
-    for (const fs::path& path : list_regular_files(whole.get_path()))
-      move_path(path, directory.get_path() / path.lexically_relative(whole.get_path()));
-    return {};
-  }
   const json state = read_agreed_state(shares, host.get_placement());
-  merge_node_directories(shares, host);
+  merge_node_directories(shares, host, directory);
   merge_record_lists(shares, state, plant, directory);
   Cycle cycle_limit = read_marked_cycle_limit(directory, plant);
   for (const auto& [owner, share] : shares) cycle_limit = std::max(cycle_limit, read_marked_cycle_limit(share, plant));
@@ -187,6 +191,20 @@ RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDi
   mark_cycle_limit(directory, cycle_limit);
   return {.number = state["runs"].empty() ? 0 : state["runs"].back().at("number").get<std::uint64_t>(),
           .verdict = get_unreported_verdict(state)};
+}
+
+PlantDirectory select_newest_replica(const std::map<HostId, PlantDirectory>& replicas, const PlantConfig& plant) {
+  // The replicas are at different points of one history, in which each element only grows.
+  const auto measure_progress = [&](const auto& entry) {
+    const PlantDirectory& replica = entry.second;
+    std::vector<std::uint64_t> progress = read_newest_versions(replica, plant);
+    const std::vector<std::uint64_t> segments = list_audit_segments(replica);
+    progress.push_back(segments.empty() ? 0 : segments.back());
+    progress.push_back(segments.empty() ? 0 : file_size(get_audit_segment_path(replica, segments.back())));
+    progress.push_back(list_tree(replica.get_path() / "nodes").files.size());
+    return progress;
+  };
+  return std::ranges::max_element(replicas, {}, measure_progress)->second;
 }
 
 void remove_share_files(const PlantDirectory& directory) {

@@ -17,9 +17,14 @@ namespace peerex {
 /// Returns the relative paths of the files that merge_shares() needs from `host`, or nothing if it has no node's data.
 [[nodiscard]] std::vector<std::string> list_share_files(const HostDirectory& host);
 
-/// Moves the data of `shares` to `host`, and returns how their last run ended. `shares` has either
-/// one whole plant or only legacy shares. Throws InputError, before any change, if those are of different plants.
-[[nodiscard]] RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host);
+/// Moves the data of the legacy `shares` to the new `directory`, and returns how their last run ended. Throws
+/// InputError if they are of different plants.
+[[nodiscard]] RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host,
+                                  const PlantDirectory& directory);
+
+/// Of the replicas of one run, returns the one that has applied the most inputs.
+[[nodiscard]] PlantDirectory select_newest_replica(const std::map<HostId, PlantDirectory>& replicas,
+                                                   const PlantConfig& plant);
 
 /// Deletes the files of a legacy share that a merged plant does not use.
 void remove_share_files(const PlantDirectory& directory);

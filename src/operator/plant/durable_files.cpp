@@ -8,7 +8,7 @@ namespace fs = std::filesystem;
 
 std::vector<fs::path> list_regular_files(const fs::path& directory) {
   std::vector<fs::path> paths;
-  if (!is_directory(directory)) return paths;
+  if (!is_present(directory) || !is_directory(directory)) return paths;
   for (const fs::directory_entry& entry :
        fs::recursive_directory_iterator(directory, fs::directory_options::follow_directory_symlink)) {
     if (entry.is_regular_file()) paths.push_back(entry.path());

@@ -10,6 +10,9 @@ inline constexpr std::string_view kCycleMarkerPrefix = "cycle_limit.";
 /// Only a host's directory of release 0.3.0 or earlier has this file.
 inline constexpr std::string_view kLegacyAgreementPath = "operator/agreement.bin";
 
+/// Has a directory for each run that a return to a snapshot has ended.
+inline constexpr std::string_view kEndedRunsPath = "operator/ended";
+
 /// Returns the regular files below `directory`, which need not exist. Follows symbolic links.
 [[nodiscard]] std::vector<std::filesystem::path> list_regular_files(const std::filesystem::path& directory);
 

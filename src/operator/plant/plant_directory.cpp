@@ -6,6 +6,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "core/directory_change.h"
@@ -69,9 +70,8 @@ std::optional<PlantDirectory> PlantDirectory::find_cascade() const {
 
 std::vector<PlantDirectory> PlantDirectory::list_ended_runs() const {
   std::vector<PlantDirectory> runs;
-  std::error_code error;
-  for (const std::filesystem::path& path :
-       std::filesystem::directory_iterator(get_state_directory() / "ended", error)) {
+  if (!is_present(get_state_directory() / "ended")) return runs;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(get_state_directory() / "ended")) {
     if (path.filename() == std::to_string(parse_run_number(path))) runs.emplace_back(path);
   }
   std::ranges::sort(runs, {}, [](const PlantDirectory& run) { return parse_run_number(run.get_path()); });
@@ -122,7 +122,18 @@ void PlantDirectory::wait_until_stopped(const FileDescriptor& run_handle) const 
 }
 
 void PlantDirectory::sync_files() const {
-  check_system_call(syncfs(open_file(path_, O_RDONLY | O_DIRECTORY).get()), "syncfs");
+  // Any of these directories can be on a volume of its own.
+  std::vector paths{path_, get_state_directory(), get_audit_directory(), path_ / "nodes"};
+  if (is_directory(path_ / "nodes")) {
+    for (const std::filesystem::path& path : std::filesystem::directory_iterator(path_ / "nodes"))
+      paths.push_back(path);
+  }
+  std::set<dev_t> devices;
+  for (const std::filesystem::path& path : paths) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) && devices.insert(status.st_dev).second)
+      check_system_call(syncfs(open_file(path, O_RDONLY | O_DIRECTORY).get()), "syncfs");
+  }
 }
 
 bool PlantDirectory::has_state() const { return exists(get_state_path()); }

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "config/scenario.h"
+#include "core/file_tree.h"
 #include "history/unavailable_files.h"
 
 namespace peerex {
@@ -49,7 +50,8 @@ void move_run(const PlantDirectory& directory, const std::filesystem::path& dest
   if (!is_symlink(destination / "nodes")) create_directory_symlink(nodes_target, destination / "nodes");
   std::ignore = open_file(destination / kEarlierRunMarkerName, O_WRONLY | O_CREAT);
   // The original marks the directory as a run until the next run replaces it.
-  if (!exists(destination / "replay.toml")) create_hard_link(source / "replay.toml", destination / "replay.toml");
+  remove(destination / "replay.toml");
+  link_or_copy_file(source / "replay.toml", destination / "replay.toml");
   move_reports(source, destination);
   for (const std::filesystem::path& path :
        {source / kInitialStateDirectory, directory.get_log_path(), source / "history"}) {
@@ -66,8 +68,9 @@ void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   if (!holds_history(directory)) return;
   // A move of this run that was killed before the history is completed.
   const bool has_replay = exists(destination / "replay.toml");
-  const bool is_interrupted = exists(destination) && !exists(destination / "history") &&
-                              (!has_replay || equivalent(source / "replay.toml", destination / "replay.toml"));
+  const bool is_interrupted =
+      exists(destination) && !exists(destination / "history") &&
+      (!has_replay || read_file(source / "replay.toml").starts_with(read_file(destination / "replay.toml")));
   if (!is_interrupted) rotate_directories(destination);
   move_run(directory, destination, kEarlierRunNodesTarget, moves_log);
 }

@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 
 #include "core/error.h"
+#include "core/file_tree.h"
+#include "nodes/factory/factory.h"
 #include "operator/runner/setpoint_stores.h"
 #include "operator/runner/store_migration.h"
 
@@ -29,16 +31,24 @@ bool is_target_newer(const fs::path& path) {
              std::pair(link_status.st_mtim.tv_sec, link_status.st_mtim.tv_nsec);
 }
 
-/// `links_records` applies to the complete records, which no node ever modifies.
-void copy_state(const PlantDirectory& source, const PlantDirectory& destination, bool links_records) {
+void copy_request_ids(const PlantDirectory& source, const PlantDirectory& destination) {
   create_directories(destination.get_state_directory());
   create_directories(destination.get_path() / "nodes");
   if (exists(source.get_request_ids_path()))
     copy_file(source.get_request_ids_path(), destination.get_request_ids_path(), fs::copy_options::overwrite_existing);
-  for (const fs::directory_entry& entry :
-       fs::recursive_directory_iterator(source.get_path() / "nodes", fs::directory_options::follow_directory_symlink)) {
+}
+
+/// `links_records` applies to the complete records, which no node ever modifies.
+void copy_state(const PlantDirectory& source, const PlantDirectory& destination, bool links_records) {
+  copy_request_ids(source, destination);
+  for (fs::recursive_directory_iterator position(source.get_path() / "nodes",
+                                                 fs::directory_options::follow_directory_symlink);
+       position != end(position); ++position) {
+    const fs::directory_entry& entry = *position;
     const fs::path path = destination.get_path() / entry.path().lexically_relative(source.get_path());
-    if (entry.is_directory()) {
+    if (path.filename() == "lost+found") {
+      position.disable_recursion_pending();
+    } else if (entry.is_directory()) {
       create_directories(path);
     } else if (entry.is_regular_file() && links_records && path.parent_path().filename() == "records") {
       link_file(entry.path(), path);
@@ -93,11 +103,42 @@ void save_initial_state(const PlantDirectory& directory) {
 }
 
 void copy_node_disks(const PlantDirectory& source, const PlantDirectory& destination) {
-  copy_state(source, destination, true);
+  copy_request_ids(source, destination);
+  const fs::path source_nodes = source.get_path() / "nodes";
+  const fs::path nodes = destination.get_path() / "nodes";
+  const FileTree tree = list_tree(source_nodes);
+  for (const fs::path& path : tree.directories) create_directory(nodes / path);
+  for (const fs::path& path : tree.files) {
+    if (path.parent_path().filename() == "records") {
+      link_or_copy_file(source_nodes / path, nodes / path);
+    } else {
+      copy_file(source_nodes / path, nodes / path);
+    }
+  }
 }
 
-void load_initial_state(const PlantDirectory& directory) {
-  copy_state(PlantDirectory(directory.get_path() / kInitialStateDirectory), directory, true);
+void load_initial_disks(const PlantDirectory& directory, const PlantConfig& plant, DirectoryChange& change) {
+  const PlantDirectory initial_state(directory.get_path() / kInitialStateDirectory);
+  change.remove_tree("nodes");
+  change.copy_tree(initial_state.get_path() / "nodes", "nodes");
+  for (int node = 0; node < plant.layout.get_node_count(); ++node) {
+    // A new node gets its initial files when its directory is created, but a link or a mount point stays.
+    const fs::path path = directory.get_node_directory(plant.layout, node);
+    if (exists(initial_state.get_node_directory(plant.layout, node)) || !exists(path)) continue;
+    for (const auto& [name, content] : get_initial_files(plant, node)) {
+      change.write_file("nodes" / path.filename() / name,
+                        std::string(reinterpret_cast<const char*>(content.data()), content.size()));
+    }
+  }
+}
+
+std::vector<std::uint64_t> read_newest_versions(const PlantDirectory& directory, const PlantConfig& plant) {
+  std::vector<std::uint64_t> versions;
+  for (const std::vector<PeerState>& states : read_boot_states(directory, plant)) {
+    std::uint64_t& version = versions.emplace_back();
+    for (const PeerState& state : states) version = std::max(version, state.target.version);
+  }
+  return versions;
 }
 
 void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options) {

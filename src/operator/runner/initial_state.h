@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/directory_change.h"
 #include "operator/plant/plant_directory.h"
 #include "simulator/runner/runner.h"
 
@@ -10,11 +11,15 @@ namespace peerex {
 /// Copies the nodes' disks and the request ids. Requires that no node runs.
 void save_initial_state(const PlantDirectory& directory);
 
-/// Likewise, to another directory.
+/// Likewise, to another directory. The result has no symbolic links, so it outlasts the source's files.
 void copy_node_disks(const PlantDirectory& source, const PlantDirectory& destination);
 
-/// The reverse of save_initial_state(), into a directory without nodes.
-void load_initial_state(const PlantDirectory& directory);
+/// The reverse of save_initial_state() for the nodes' disks, as a part of a `change` of `directory`.
+void load_initial_disks(const PlantDirectory& directory, const PlantConfig& plant, DirectoryChange& change);
+
+/// Returns, by unit, the highest version of a setpoint in any of its stores.
+[[nodiscard]] std::vector<std::uint64_t> read_newest_versions(const PlantDirectory& directory,
+                                                              const PlantConfig& plant);
 
 /// Makes the machines start in equilibrium with the units' `stored_setpoints`, if there is one.
 void select_initial_setpoints(std::vector<Setpoint> stored_setpoints, const Scenario& scenario, RunOptions& options);
