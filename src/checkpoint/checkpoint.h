@@ -42,6 +42,8 @@ struct Checkpoint {
   SavedDisks disks = make_saved_disks({});
   /// It has the content of each file in `disks` that is not inline.
   std::shared_ptr<ContentStore> contents;
+  /// The permissions with which its file is created.
+  unsigned file_mode = 0666;
 
   /// Throws StateError if there is no such section.
   [[nodiscard]] ByteView get_section(std::string_view name) const;

@@ -160,7 +160,9 @@ void CheckpointDirectory::commit_checkpoint(const Checkpoint& checkpoint) const 
   const StateBytes bytes = encode_checkpoint(checkpoint, options_.job_count);
   create_durable_directories(path_);
   contents_->sync_contents();
-  replace_file_durably(get_file_path(checkpoint.time_ns), {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  replace_file(get_file_path(checkpoint.time_ns), {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+               checkpoint.file_mode);
+  sync_directory(path_);
 }
 
 void CheckpointDirectory::apply_limits() const {

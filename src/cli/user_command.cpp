@@ -26,9 +26,13 @@ void change_user_of_stopped_plant(const PlantDirectory& directory, const json& r
     throw InputError("the users of a plant on several hosts can change only while it runs");
   const FileDescriptor lock = directory.acquire_lock();
   AuditLog log(directory);
-  change_user(log, request, make_audit_entry(make_command_actor()));
-  if (!log.get_write_error().empty()) throw std::runtime_error(log.get_write_error());
-  sync_audit_segments(directory, log.get_segment_number() - 1, log.get_segment_number(), true);
+  try {
+    change_user(log, request, make_audit_entry(make_command_actor()));
+  } catch (const InputError&) {
+    std::ignore = log.sync_lines();
+    throw;
+  }
+  if (const std::string error = log.sync_lines(); !error.empty()) throw std::runtime_error(error);
 }
 
 void request_user_change(const PlantDirectory& directory, const json& request) {

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "core/error.h"
+#include "core/file_tree.h"
 #include "operator/plant/control_socket.h"
 
 namespace peerex {
@@ -120,7 +121,7 @@ fs::path get_audit_segment_path(const PlantDirectory& directory, std::uint64_t n
 
 std::vector<std::uint64_t> list_audit_segments(const PlantDirectory& directory) {
   std::vector<std::uint64_t> numbers;
-  if (!exists(directory.get_audit_directory())) return numbers;
+  if (!is_present(directory.get_audit_directory())) return numbers;
   for (const fs::path& path : fs::directory_iterator(directory.get_audit_directory())) {
     const std::uint64_t number = parse_number(path.filename().native());
     if (number > 0 && path == get_audit_segment_path(directory, number)) numbers.push_back(number);
@@ -143,12 +144,17 @@ std::string read_audit_segment(const PlantDirectory& directory, std::uint64_t nu
 }
 
 void copy_audit_log(const PlantDirectory& source, const PlantDirectory& destination) {
-  remove_all(destination.get_audit_directory());
+  clear_directory(destination.get_audit_directory());
   const std::vector<std::uint64_t> numbers = list_audit_segments(source);
   for (const std::uint64_t number : numbers) {
     create_directories(destination.get_audit_directory());
-    copy(get_audit_segment_path(source, number), get_audit_segment_path(destination, number),
-         number == numbers.back() ? fs::copy_options::none : fs::copy_options::create_hard_links);
+    const fs::path source_path = get_audit_segment_path(source, number);
+    const fs::path path = get_audit_segment_path(destination, number);
+    if (number == numbers.back()) {
+      copy_file(source_path, path);
+    } else {
+      link_or_copy_file(source_path, path);
+    }
   }
 }
 

@@ -1,26 +1,24 @@
 #include "operator/audit/audit_log.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "core/diagnostic.h"
-#include "core/error.h"
+#include "core/resource_limits.h"
 #include "core/state_archive.h"
 #include "operator/audit/audit_permissions.h"
 
 namespace peerex {
 namespace {
 
-/// The file has between one and two times this much space ahead of its end, for when the disk is full.
-constexpr std::size_t kReserveBytes = 128 << 10;
-/// While the disk refuses writes, the newest segment grows in memory to this many times its size.
-constexpr std::size_t kMaxBufferedSegmentCount = 4;
+/// While the disk refuses lines, they take up to this many times a segment's size in memory.
+constexpr std::size_t kMaxBufferedSegmentCount = 3;
+constexpr std::chrono::seconds kStallTimeout{3};
 
 }  // namespace
 
-AuditLog::AuditLog(PlantDirectory directory, AuditLogLimits limits)
+AuditLog::AuditLog(PlantDirectory directory, AuditLogLimits limits, bool is_replicated)
     : directory_(std::move(directory)), limits_(limits) {
+  if (is_replicated) verifier_.emplace(directory_);
   restrict_audit_permissions(directory_);
   state_.read_changes(directory_);
   if (state_.get_damaged_count() > 0) {
@@ -38,63 +36,107 @@ AuditLog::AuditLog(PlantDirectory directory, AuditLogLimits limits)
   terminate_damaged_audit_line(text_);
   // A write that was interrupted has left no newline.
   text_.resize(text_.rfind('\n') + 1);
-  written_size_ = std::min(text_.size(), file_size);
+  stored_size_ = std::min(text_.size(), file_size);
   if (text_.empty()) text_ = state_.format_header();
 }
 
+AuditWriter& AuditLog::get_writer() {
+  if (writer_) return *writer_;
+  if (verifier_) {
+    // The checkpoint from which they come has been verified.
+    for (const std::uint64_t number : list_audit_segments(directory_)) {
+      if (number >= segment_number_) break;
+      closed_numbers_.insert(number);
+      verifier_->add_segment(number, read_audit_segment(directory_, number));
+    }
+  }
+  return writer_.emplace(directory_, limits_.segment_count, verifier_ ? &*verifier_ : nullptr, segment_number_, text_,
+                         stored_size_);
+}
+
+bool AuditLog::write_lines(std::chrono::milliseconds timeout) {
+  end_dropping();
+  return get_writer().wait_until_written(timeout) && dropped_count_ == 0;
+}
+
+bool AuditLog::is_buffer_full() {
+  return get_writer().get_unsynced_size() > kMaxBufferedSegmentCount * limits_.segment_bytes;
+}
+
 std::uint64_t AuditLog::append_entry(nlohmann::json entry, const nlohmann::json& patch, std::size_t padding_size) {
-  const std::size_t size = text_.size() - text_.find('\n');
-  const bool is_full = size > limits_.segment_bytes;
-  if (is_full) write_lines();
-  const bool starts_segment = is_full && write_error_.empty();
-  if (starts_segment) start_segment();
-  entry.emplace("id", state_.get_last_id() + 1);
+  // A disk that is only slow loses nothing. After a failure, the host of a replicated log stops.
+  if (is_buffer_full() && (is_replicated() || get_error().empty()))
+    get_writer().wait_until_synced(is_replicated() ? std::chrono::hours(1) : kStallTimeout);
+  const bool drops_line = !is_replicated() && is_buffer_full();
+  if (!drops_line && (dropped_count_ > 0 || text_.size() - text_.find('\n') > limits_.segment_bytes)) start_segment();
+  const bool is_new = entry.emplace("id", state_.get_last_id() + 1).second;
   const std::string line = format_audit_line(entry, patch, padding_size);
   state_.apply_lines(line);
-  // The next header has the effects of a discarded line, and a gap in the ids shows the loss.
-  if (starts_segment || size <= kMaxBufferedSegmentCount * limits_.segment_bytes) text_ += line;
-  write_lines();
+  if (drops_line) {
+    // The next header has the line's effects, and a gap in the ids shows the loss.
+    if (is_new || dropped_count_ == 0) ++dropped_count_;
+  } else {
+    text_ += line;
+    get_writer().append_text(segment_number_, line, !patch.is_null());
+  }
   return entry["id"];
 }
 
+void AuditLog::end_dropping() {
+  if (dropped_count_ > 0 && !is_buffer_full()) start_segment();
+}
+
 void AuditLog::start_segment() {
-  ++segment_number_;
+  closed_numbers_.insert(segment_number_++);
+  std::erase_if(closed_numbers_, [this](auto number) { return number + limits_.segment_count <= segment_number_; });
   text_ = state_.format_header();
-  written_size_ = 0;
-  file_ = {};
+  get_writer().append_text(segment_number_, text_, std::exchange(dropped_count_, 0) > 0);
 }
 
-void AuditLog::write_lines() try {
-  if (file_.get() < 0) {
-    create_directories(directory_.get_audit_directory());
-    for (const std::uint64_t number : list_audit_segments(directory_)) {
-      if (number + limits_.segment_count <= segment_number_) remove(get_audit_segment_path(directory_, number));
-    }
-    FileDescriptor file =
-        open_file(get_audit_segment_path(directory_, segment_number_), O_WRONLY | O_CREAT, kAuditFileMode);
-    if (const auto size = static_cast<off_t>(written_size_); lseek(file.get(), 0, SEEK_END) > size)
-      check_system_call(ftruncate(file.get(), size), "cannot truncate the audit log");
-    file_ = std::move(file);
-    reserved_size_ = 0;
-  }
-  if (reserved_size_ < text_.size() + kReserveBytes) {
-    reserved_size_ = text_.size() + 2 * kReserveBytes;
-    std::ignore = fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(reserved_size_));
-  }
-  write_at(file_, written_size_, std::as_bytes(std::span(text_)).subspan(written_size_), "cannot write the audit log");
-  written_size_ = text_.size();
-  write_error_.clear();
-} catch (const std::system_error& error) {
-  write_error_ = error.what();
+void AuditLog::call_when_durable(AuditWriter::Callback callback) {
+  end_dropping();
+  if (dropped_count_ > 0) return callback("the audit log's buffer is full: " + get_error());
+  get_writer().call_when_durable(std::move(callback), get_max_client_connection_count() / 2);
 }
 
-std::vector<std::filesystem::path> AuditLog::list_closed_segments() const {
-  std::vector<std::filesystem::path> paths;
-  for (const std::uint64_t number : list_audit_segments(directory_)) {
-    if (number < segment_number_ && number + limits_.segment_count > segment_number_ + 1)
-      paths.push_back(get_audit_segment_path(directory_, number));
+std::string AuditLog::sync_lines() {
+  std::string error = get_writer().sync_text();
+  if (error.empty() && dropped_count_ > 0) {
+    end_dropping();
+    error = get_writer().sync_text();
   }
-  return paths;
+  const std::string text = get_writer().copy_unsynced_text();
+  std::size_t damaged_count = 0;
+  std::set<std::uint64_t> ids;
+  for (const AuditLine& line : parse_audit_lines(text, damaged_count)) {
+    if (!line.is_header()) ids.insert(line.id);
+  }
+  if (ids.empty() && dropped_count_ == 0) return {};
+  return fmt::format(
+      "{} entries of the audit log could not be stored, with any change of a user or acknowledgement "
+      "among them: {}",
+      ids.size() + dropped_count_, error);
+}
+
+std::string AuditLog::get_error() const {
+  std::string error = get_write_error();
+  if (!error.empty() || !writer_ || writer_->get_stall_duration() < kStallTimeout) return error;
+  return fmt::format("the disk has not answered within {} s", kStallTimeout.count());
+}
+
+std::vector<std::uint64_t> AuditLog::list_closed_segments() const {
+  std::vector<std::uint64_t> numbers;
+  std::ranges::copy_if(closed_numbers_, std::back_inserter(numbers),
+                       [this](auto number) { return number + limits_.segment_count > segment_number_ + 1; });
+  return numbers;
+}
+
+void AuditLog::confirm_closed_segments(std::span<const std::uint64_t> numbers) {
+  if (numbers.empty()) return;
+  if (const std::string error = writer_->wait_until_closed(numbers.back()); !error.empty())
+    throw std::runtime_error(error);
+  verifier_->verify_changed_segments(numbers);
+  if (const std::string damage = verifier_->get_damage(); !damage.empty()) throw std::runtime_error(damage);
 }
 
 void AuditLog::save(StateWriter& archive) const { archive(segment_number_, text_, state_.format_header()); }
@@ -105,21 +147,12 @@ void AuditLog::load(StateReader& archive) {
   archive.require(segment_number_ > 0 && text_.ends_with('\n'), "the audit log has no segment");
   state_ = {};
   state_.apply_lines(header);
-  file_ = {};
-  written_size_ = 0;
+  writer_.reset();
+  stored_size_ = 0;
   // A checkpoint in which this segment is closed can share its file.
   for (const std::uint64_t number : list_audit_segments(directory_)) {
     if (number >= segment_number_) remove(get_audit_segment_path(directory_, number));
   }
-}
-
-void sync_audit_segments(const PlantDirectory& directory, std::uint64_t first_number, std::uint64_t last_number,
-                         bool syncs_names) {
-  for (std::uint64_t number = first_number; number <= last_number; ++number) {
-    if (const auto path = get_audit_segment_path(directory, number); exists(path)) sync_file(path);
-  }
-  if (!syncs_names) return;
-  for (const auto& path : {directory.get_audit_directory(), directory.get_state_directory()}) sync_directory(path);
 }
 
 }  // namespace peerex

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <set>
+
 #include "core/state_archive_fwd.h"
 #include "operator/audit/audit_state.h"
+#include "operator/audit/audit_writer.h"
 
 namespace peerex {
 
@@ -11,49 +14,61 @@ struct AuditLogLimits {
   std::uint64_t segment_count = 256;
 };
 
-/// Appends to a plant's audit log. It writes each line at once but syncs nothing. A line that the disk refuses stays in
-/// memory until write_lines() succeeds.
+/// A plant's audit log. Its state and its newest segment are in memory, and an AuditWriter stores them.
 class AuditLog {
  public:
-  /// Requires the directory's lock. Throws std::system_error if the log cannot be read.
-  explicit AuditLog(PlantDirectory directory, AuditLogLimits limits = {});
+  /// Requires the directory's lock. Throws std::system_error if the log cannot be read. `is_replicated`: the log must
+  /// equal that of the other hosts, so it waits for the disk instead of dropping lines, and verifies closed segments.
+  explicit AuditLog(PlantDirectory directory, AuditLogLimits limits = {}, bool is_replicated = false);
 
+  /// Starts the writer, so call it first before any thread is pinned. Returns whether the files have every line; see
+  /// AuditWriter::wait_until_written().
+  bool write_lines(std::chrono::milliseconds timeout = std::chrono::hours(1));
   /// Returns the entry's id. If `entry` has one, it replaces that entry. `patch` changes the state.
   std::uint64_t append_entry(nlohmann::json entry, const nlohmann::json& patch = nullptr, std::size_t padding_size = 0);
-  /// Writes what the file lacks, and sets the result of get_write_error().
-  void write_lines();
-  /// Makes the next write_lines() write the whole segment, as is necessary after a failed sync.
-  void discard_written_lines() { written_size_ = 0; }
+  /// Stores the effects of dropped lines, once the writer has room again.
+  void end_dropping();
+  /// See AuditWriter::call_when_durable().
+  void call_when_durable(AuditWriter::Callback callback);
+  /// Makes every line durable. Returns a sentence on the entries that are not, or an empty string.
+  [[nodiscard]] std::string sync_lines();
 
   [[nodiscard]] const AuditState& get_state() const { return state_; }
-  /// Empty if the file has every line.
-  [[nodiscard]] const std::string& get_write_error() const { return write_error_; }
+  [[nodiscard]] bool is_replicated() const { return verifier_.has_value(); }
+  /// Empty unless lines are only in memory because the disk refuses them.
+  [[nodiscard]] std::string get_write_error() const { return writer_ ? writer_->get_error() : ""; }
+  /// As get_write_error(), and also describes a disk that does not answer.
+  [[nodiscard]] std::string get_error() const;
   [[nodiscard]] std::uint64_t get_segment_number() const { return segment_number_; }
+
+  // These require a replicated log whose writer has started.
   /// Returns the segments that no longer change, except the one that the next new segment deletes.
-  [[nodiscard]] std::vector<std::filesystem::path> list_closed_segments() const;
+  [[nodiscard]] std::vector<std::uint64_t> list_closed_segments() const;
+  /// Waits until those segments are durable, and throws std::runtime_error unless they are intact. Thread-safe.
+  void confirm_closed_segments(std::span<const std::uint64_t> numbers);
+  [[nodiscard]] SegmentVerifier& get_verifier() { return *verifier_; }
 
   /// Loading replaces the newest segment and deletes later ones. The closed segments are no part of the state.
   void save(StateWriter& archive) const;
   void load(StateReader& archive);
 
  private:
+  AuditWriter& get_writer();
+  [[nodiscard]] bool is_buffer_full();
   void start_segment();
 
   PlantDirectory directory_;
   AuditLogLimits limits_;
   AuditState state_;
   std::uint64_t segment_number_ = 1;
-  /// Of the newest segment.
+  /// Of the newest segment, and how much of it the file has before the writer starts.
   std::string text_;
-  std::size_t written_size_ = 0;
-  std::size_t reserved_size_ = 0;
-  FileDescriptor file_;
-  std::string write_error_;
+  std::size_t stored_size_ = 0;
+  std::set<std::uint64_t> closed_numbers_;
+  /// The entries that have lost a line since the newest header.
+  std::size_t dropped_count_ = 0;
+  std::optional<SegmentVerifier> verifier_;
+  std::optional<AuditWriter> writer_;
 };
-
-/// Makes the segments from `first_number` to `last_number` durable, with their names if `syncs_names`. Throws
-/// std::system_error.
-void sync_audit_segments(const PlantDirectory& directory, std::uint64_t first_number, std::uint64_t last_number,
-                         bool syncs_names);
 
 }  // namespace peerex

@@ -39,7 +39,6 @@ std::size_t AuditState::apply_lines(std::string_view text) {
       doubtful_users_.clear();
     }
     document_.merge_patch(patch);
-    ++revision_;
   }
   remove_doubtful_users(text.substr(intact_size, size - intact_size));
   return size;
@@ -52,7 +51,6 @@ void AuditState::remove_doubtful_users(std::string_view damaged_text) {
     doubtful_users_.push_back(user.first);
     return true;
   });
-  ++revision_;
 }
 
 void AuditState::read_changes(const PlantDirectory& directory) {

@@ -24,8 +24,6 @@ class AuditState {
   [[nodiscard]] const nlohmann::json& get_users() const { return document_["users"]; }
   /// By condition; see operator/view/alarm_acknowledgements.h.
   [[nodiscard]] const nlohmann::json& get_acknowledgements() const { return document_["acknowledgements"]; }
-  /// Rises whenever the users or the acknowledgements may have changed.
-  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
   [[nodiscard]] std::uint64_t get_last_id() const { return last_id_; }
   [[nodiscard]] std::size_t get_damaged_count() const { return damaged_count_; }
   /// The users that damage has removed.
@@ -39,7 +37,6 @@ class AuditState {
   nlohmann::json document_{{"format_version", kFormatVersion},
                            {"users", nlohmann::json::object()},
                            {"acknowledgements", nlohmann::json::object()}};
-  std::uint64_t revision_ = 0;
   std::uint64_t last_id_ = 0;
   std::size_t damaged_count_ = 0;
   std::vector<std::string> doubtful_users_;

@@ -21,13 +21,15 @@ constexpr std::size_t kMaxSearchBytes = 100;
 class AlarmSnapshot {
  public:
   /// Makes the copy at least as new as `min_time`.
-  void update(FrontEnd& front_end, WallTime min_time) {
-    if (time_ >= min_time) return;
-    const AuditState& audit_state = front_end.read_audit_state();
+  Awaitable<void> update(FrontEnd& front_end, WallTime min_time) {
+    if (time_ >= min_time) co_return;
+    const WallTime start_time = std::chrono::steady_clock::now();
+    AuditReader& reader = front_end.get_audit_reader();
+    const bool has_acknowledgements = co_await reader.update_state();
     const PlantModel& model = front_end.get_model();
     plant_ = &model.get_plant();
-    time_ = std::chrono::steady_clock::now();
-    is_log_stale_ = model.is_alarm_log_stale();
+    time_ = start_time;
+    is_log_stale_ = model.is_alarm_log_stale() || !has_acknowledgements;
     are_alarms_stale_ = model.are_alarms_stale();
     if (!rows_.valid() || arrival_count_ != model.get_alarm_log().get_arrival_count()) {
       arrival_count_ = model.get_alarm_log().get_arrival_count();
@@ -35,10 +37,7 @@ class AlarmSnapshot {
       log_texts_.clear();
       states_text_.clear();
     }
-    if (std::exchange(audit_revision_, audit_state.get_revision()) != audit_state.get_revision()) {
-      acknowledgements_ = audit_state.get_acknowledgements();
-      states_text_.clear();
-    }
+    if (std::exchange(audit_state_, reader.get_state()) != reader.get_state()) states_text_.clear();
     if (active_alarms_ != model.get_alarms()) {
       active_alarms_ = model.get_alarms();
       states_text_.clear();
@@ -62,7 +61,8 @@ class AlarmSnapshot {
 
   /// O(size of the log).
   [[nodiscard]] std::map<AlarmKey, UnacknowledgedAlarm> find_unacknowledged_alarms() const {
-    return peerex::find_unacknowledged_alarms(*plant_, rows_.get(), active_alarms_, acknowledgements_);
+    return peerex::find_unacknowledged_alarms(*plant_, rows_.get(), active_alarms_,
+                                              audit_state_->get_acknowledgements());
   }
   [[nodiscard]] bool is_active(const AlarmKey& key) const { return active_alarms_.contains(key); }
   [[nodiscard]] bool is_log_stale() const { return is_log_stale_ || has_expired(); }
@@ -79,8 +79,7 @@ class AlarmSnapshot {
   bool are_alarms_stale_ = true;
   std::uint64_t arrival_count_ = 0;
   std::shared_future<std::vector<AlarmRow>> rows_;
-  std::uint64_t audit_revision_ = 0;
-  json acknowledgements_ = json::object();
+  std::shared_ptr<const AuditState> audit_state_;
   ActiveAlarms active_alarms_;
   /// Empty until they are built.
   std::string states_text_;
@@ -203,7 +202,7 @@ Awaitable<HttpResponse> get_alarms(const HttpCall& call) {
   const AlarmLogQuery query = parse_log_query(call);
   const WallTime call_time = std::chrono::steady_clock::now();
   const std::shared_ptr<void> lock = co_await acquire_request_lock(call, alarm_mutex);
-  alarm_snapshot.update(call.front_end, call_time);
+  co_await alarm_snapshot.update(call.front_end, call_time);
   std::string text = co_await alarm_snapshot.format_document(query);
   co_return make_response(std::move(text), "application/json");
 }
@@ -231,7 +230,7 @@ Awaitable<HttpResponse> acknowledge_alarms(const HttpCall& call) {
   std::shared_ptr<void> lock = co_await alarm_mutex.acquire_lock();
   // In the worker thread, the variable's name would denote another object.
   AlarmSnapshot& snapshot = alarm_snapshot;
-  snapshot.update(front_end, call_time);
+  co_await snapshot.update(front_end, call_time);
   NewAcknowledgements acknowledgements;
   const std::function<void()> task = [&] { acknowledgements = make_acknowledgements(plant, snapshot, selection); };
   co_await run_in_worker_thread(task);

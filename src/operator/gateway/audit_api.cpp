@@ -4,6 +4,7 @@
 
 #include "core/error.h"
 #include "operator/audit/audit_query.h"
+#include "operator/gateway/http_authorization.h"
 #include "operator/gateway/worker_thread.h"
 
 namespace peerex {
@@ -30,7 +31,14 @@ class CsvDownload {
                       fmt::format("the gateway is serving {} other downloads of the audit log", kMaxDownloadCount));
     }
     counter_ = counter;
-    std::ranges::copy(list_audit_segments(front_end_.get_options().directory), std::back_inserter(segment_numbers_));
+  }
+
+  /// Call it once, before read_part().
+  Awaitable<void> list_segments() {
+    const std::function<void()> task = [this] {
+      std::ranges::copy(list_audit_segments(front_end_.get_options().directory), std::back_inserter(segment_numbers_));
+    };
+    co_await run_in_worker_thread(task);
   }
 
   /// A BodySource.
@@ -43,8 +51,8 @@ class CsvDownload {
       co_await run_in_worker_thread(read_segment);
       offset_ = 0;
     }
-    if (is_revoked(front_end_.read_audit_state(), user_.name, user_.token_hash))
-      throw std::runtime_error("the token has been revoked");
+    const auto state = co_await require_audit_state(front_end_);
+    if (is_revoked(*state, user_.name, user_.token_hash)) throw std::runtime_error("the token has been revoked");
     std::string part = text_.substr(offset_, kDownloadPartBytes);
     offset_ += part.size();
     co_return part;
@@ -96,8 +104,15 @@ AuditRequest parse_request(const HttpTarget& target) {
 
 Awaitable<HttpResponse> get_audit_log(const HttpCall& call) {
   const AuditRequest request = parse_request(call.target);
+  AuditReader& reader = call.front_end.get_audit_reader();
+  const bool has_all_entries = co_await reader.wait_for_entries();
+  // On one machine, the log is what its files have. A host must show the same as the others.
+  if (!has_all_entries && call.front_end.get_options().log_timeout)
+    throw HttpError(HttpStatus::service_unavailable, reader.describe_failure());
   if (request.is_csv) {
-    call.body_source = std::bind_front(&CsvDownload::read_part, std::make_shared<CsvDownload>(call, request.filter));
+    const auto download = std::make_shared<CsvDownload>(call, request.filter);
+    co_await download->list_segments();
+    call.body_source = std::bind_front(&CsvDownload::read_part, download);
     HttpResponse response = make_response("", "text/csv; charset=utf-8");
     response.set(boost::beast::http::field::content_disposition, "attachment; filename=\"audit.csv\"");
     co_return response;

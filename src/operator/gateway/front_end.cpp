@@ -18,6 +18,7 @@
 #include "nodes/gateway/request_queue.h"
 #include "operator/gateway/audit_reports.h"
 #include "operator/gateway/peer_client.h"
+#include "operator/gateway/worker_thread.h"
 #include "operator/plant/token.h"
 #include "operator/view/plant_json.h"
 #include "operator/view/resume_clock.h"
@@ -101,6 +102,7 @@ FrontEnd::FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptio
   spawn_task(receive_reports());
   spawn_task(record_stored_attempts());
   spawn_task(poll_telemetry());
+  spawn_task(audit_reader_.follow_state());
   if (options.log_timeout) spawn_task(poll_gateway_addresses());
 }
 
@@ -138,11 +140,6 @@ const std::string& FrontEnd::format_plant_status() {
   if (std::exchange(is_model_text_stale_, is_stale) != is_stale || model_text_.empty())
     model_text_ = format_json(describe_plant_status(model_));
   return model_text_;
-}
-
-const AuditState& FrontEnd::read_audit_state() {
-  audit_state_.read_changes(options_.directory);
-  return audit_state_;
 }
 
 Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submission) {
@@ -525,7 +522,9 @@ Awaitable<void> FrontEnd::poll_gateway_addresses() {
   while (true) {
     co_await sleep_for(kTelemetryPollInterval);
     try {
-      GatewayEndpoints endpoints = options_.directory.read_state().endpoints;
+      GatewayEndpoints endpoints;
+      const std::function<void()> task = [&] { endpoints = options_.directory.read_state().endpoints; };
+      co_await run_in_worker_thread(task);
       options_.endpoints.gateway_addresses = std::move(endpoints.gateway_addresses);
       options_.endpoints.console_addresses = std::move(endpoints.console_addresses);
     } catch (const std::runtime_error&) {

@@ -8,7 +8,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <stop_token>
 
-#include "operator/audit/audit_state.h"
+#include "operator/gateway/audit_reader.h"
 #include "operator/gateway/coroutine_mutex.h"
 #include "operator/gateway/serving_gateway.h"
 #include "operator/gateway/unrecorded_attempts.h"
@@ -107,8 +107,7 @@ class FrontEnd {
   }
   /// Logs a report that has a "result", and waits a limited time for that to be durable.
   [[nodiscard]] Awaitable<void> log_result(nlohmann::json audit_report);
-  /// Returns the users and acknowledgements that this host's audit log has now. Throws std::system_error.
-  [[nodiscard]] const AuditState& read_audit_state();
+  [[nodiscard]] AuditReader& get_audit_reader() { return audit_reader_; }
   /// Reads the setpoint in force from a quorum of controllers, by the same path. Returns nullopt if none answers.
   [[nodiscard]] Awaitable<std::optional<Setpoint>> read_setpoint(UnitId unit, WallTime arrival_time);
   /// Waits until this gateway is as current as the other was at the call and, on several hosts, until this host's
@@ -197,7 +196,7 @@ class FrontEnd {
   std::string model_text_;
   bool is_model_text_stale_ = false;
   SetpointStatistics statistics_;
-  AuditState audit_state_;
+  AuditReader audit_reader_{options_.directory, options_.log_timeout.has_value()};
   /// For each recent result of get_resume_time(), the model's versions before that stop, by UnitId.
   std::map<WallTime, std::vector<std::uint64_t>> versions_before_pauses_;
   /// By UnitId, the latest arrival time of a write.

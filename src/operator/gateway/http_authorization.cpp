@@ -18,11 +18,16 @@ Awaitable<User> authenticate_request(FrontEnd& front_end, const HttpRequest& req
   const std::string_view token = find_bearer_token(request);
   if (is_same_token(token, front_end.get_options().token))
     co_return User{std::string(kPlantTokenUser), Role::kEngineer};
-  std::optional<User> user = find_user(front_end.read_audit_state(), token);
+  std::optional<User> user;
+  if (!token.empty()) {
+    const auto state = co_await require_audit_state(front_end);
+    user = find_user(*state, token);
+  }
   if (!user && !token.empty()) {
     // Another host may just have added the user.
     co_await require_current_view(front_end);
-    user = find_user(front_end.read_audit_state(), token);
+    const auto state = co_await require_audit_state(front_end);
+    user = find_user(*state, token);
   }
   if (user) co_return *user;
   throw HttpError(HttpStatus::unauthorized,
@@ -31,6 +36,13 @@ Awaitable<User> authenticate_request(FrontEnd& front_end, const HttpRequest& req
 }
 
 }  // namespace
+
+Awaitable<std::shared_ptr<const AuditState>> require_audit_state(FrontEnd& front_end) {
+  AuditReader& reader = front_end.get_audit_reader();
+  const bool is_current = co_await reader.update_state();
+  if (!is_current) throw HttpError(HttpStatus::service_unavailable, reader.describe_failure());
+  co_return reader.get_state();
+}
 
 Awaitable<void> authorize_call(const HttpRoute& route, HttpCall& call) {
   call.user = co_await authenticate_request(call.front_end, call.request);

@@ -9,6 +9,7 @@
 #include "core/shared_memory.h"
 #include "core/state_archive.h"
 #include "nodes/factory/factory.h"
+#include "operator/audit/audit_permissions.h"
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/save_service.h"
@@ -27,6 +28,7 @@ namespace {
 constexpr Cycle kUnarchivedIndexPeriodCycles = 256;
 /// Leaves centuries of cycles below the range of timing.first_cycle, which each replay.toml must keep.
 constexpr Cycle kMaxFirstCycle = 900'000'000'000'000;
+constexpr std::chrono::seconds kBackupWriteTimeout{10};
 
 constexpr const char* kOperatorSection = "operator";
 constexpr const char* kAuditSection = "audit";
@@ -62,22 +64,21 @@ void rename_request_ids(Scenario& scenario) {
 }
 
 /// Makes the audit log a part of a replica's checkpoints, and continues it from the first restore point.
-void connect_replicated_audit_log(const PlantDirectory& directory, AuditLog& log, RunOptions& options) {
+void connect_replicated_audit_log(AuditLog& log, RunOptions& options) {
   if (!options.restore_points.empty())
     load_state_bytes(options.restore_points.front()->checkpoint->get_section(kAuditSection), log);
   CheckpointOptions& checkpoints = options.checkpoints;
-  const auto segments = std::make_shared<std::vector<std::filesystem::path>>();
+  const auto segments = std::make_shared<std::vector<std::uint64_t>>();
   checkpoints.add_sections = [&log, segments, add_sections = checkpoints.add_sections](Checkpoint& checkpoint) {
     checkpoint.sections[kAuditSection] = save_state_bytes(log);
+    checkpoint.file_mode = kAuditFileMode;
     *segments = log.list_closed_segments();
     add_sections(checkpoint);
   };
-  checkpoints.on_written = [directory, segments, on_written = checkpoints.on_written](const Checkpoint& checkpoint,
-                                                                                      std::vector<std::string> paths) {
-    for (const std::filesystem::path& path : *segments) {
-      sync_file(path);
-      paths.push_back(path.lexically_relative(directory.get_path()));
-    }
+  checkpoints.on_written = [&log, segments, on_written = checkpoints.on_written](const Checkpoint& checkpoint,
+                                                                                 std::vector<std::string> paths) {
+    log.confirm_closed_segments(*segments);
+    for (const std::uint64_t number : *segments) paths.push_back(get_audit_segment_path(PlantDirectory({}), number));
     on_written(checkpoint, paths);
   };
 }
@@ -102,7 +103,7 @@ void connect_audit_log(AuditService& audit, const PlantConfig& plant, const Plan
         unit, is_stored ? stored[unit] : Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu});
   }
   if (hooks.exchange_inputs) {
-    connect_replicated_audit_log(PlantDirectory(options.output_directory), audit.get_log(), options);
+    connect_replicated_audit_log(audit.get_log(), options);
   } else {
     connect_local_audit_log(audit, hooks.return_audit_entry, options);
   }
@@ -250,7 +251,10 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     try_write(options, [&] { triggers.write_changes(); });
     try_write(options, [&] { unarchived_index.write_changes(); });
   };
-  AuditService audit(directory, plant.layout.unit_count, hooks.exchange_inputs != nullptr);
+  std::optional<AuditLog> replicated_log;
+  AuditService audit(
+      hooks.audit_log != nullptr ? *hooks.audit_log : replicated_log.emplace(directory, AuditLogLimits(), true),
+      plant.layout.unit_count);
   connect_audit_log(audit, plant, hooks, options);
   std::optional<CascadeMember> cascade;
   if (hooks.cascade_link != nullptr) cascade.emplace(*hooks.cascade_link, scenario, options.simulation.speed);
@@ -267,7 +271,11 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     checkpoint.sections[kCheckerSection] = encode_checker_state(checker.get_state());
     add_sections(checkpoint);
   };
-  SaveService save_service(scenario, options, write_record_files);
+  SaveService save_service(scenario, options, [&] {
+    write_record_files();
+    if (!audit.get_log().write_lines(kBackupWriteTimeout))
+      throw std::runtime_error("a part of the audit log is only in memory: " + audit.get_error());
+  });
   service.raise_next_fault_id(hooks.min_fault_id);
   service.set_snapshot_handler([&](SimulatorCommand command, const nlohmann::json& request, FileDescriptor& socket) {
     if (cascade) throw InputError("a cascade has no backups or snapshots");
@@ -309,6 +317,7 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     if (time_ns >= 0) {
       checker.advance(control);
       service.serve_requests(control);
+      audit.wait_for_new_entries();
     }
     start_segment(control);
     if (time_ns < 0) return;
@@ -328,14 +337,16 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     if (hooks.on_finish) hooks.on_finish(get_cycle(control.get_time_ns()) + 1);
     checker.finish(control, stop_ns.value_or(control.get_time_ns()));
   };
+  std::optional<CheckResult> result;
   try {
-    return run(scenario, options);
+    result = run(scenario, options);
   } catch (const std::system_error& error) {
-    std::optional<CheckResult> result = checker.check_unstored_run();
+    result = checker.check_unstored_run();
     if (!result) throw;
     report_unstored_run(*result, error);
-    return std::move(*result);
   }
+  if (replicated_log) audit.finish_replicated_log();
+  return std::move(*result);
 }
 
 }  // namespace peerex

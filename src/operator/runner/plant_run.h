@@ -33,6 +33,8 @@ struct PlantRunHooks {
   std::function<Cycle(SimulationControl&, SimulatorService&)> exchange_inputs;
   /// Set for a station of a cascade. A stop then ends all stations, a little later.
   CascadeLink* cascade_link = nullptr;
+  /// Set on one machine, where lines that wait for the disk outlast a run. A replica opens its own.
+  AuditLog* audit_log = nullptr;
 };
 
 /// Throws InputError unless `scenario` can keep running.

@@ -3,6 +3,7 @@
 #include "config/schedule.h"
 #include "config/station_file.h"
 #include "core/cpus.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
 #include "operator/plant/exit_report.h"
 #include "operator/runner/cycle_marker.h"
@@ -83,6 +84,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   install_stop_handlers();
   prepare_run(options);
   ended_cycle_limit_ = scenario_.plant.timing.first_cycle;
+  AuditLog audit_log(front_end_.directory);
   PlantRunHooks hooks{.accept_connection = [&] { return accept_control_connection(control_listener_); },
                       .on_cycle =
                           [&](Cycle cycle) {
@@ -100,7 +102,8 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
                             hooks.return_audit_entry = request.at("audit");
                             return_socket_ = std::move(socket);
                           },
-                      .cascade_link = cascade_link_};
+                      .cascade_link = cascade_link_,
+                      .audit_log = &audit_log};
   const std::vector<int> cpus = get_allowed_cpus();
   CheckResult result = execute_plant_run(scenario_, options, max_event_count_, run, hooks);
   Verdict verdict = result.verdict;
@@ -123,6 +126,11 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   }
   state_.cycle_limit = ended_cycle_limit_;
   state_.exit_status = get_exit_status(verdict);
+  if (const std::string error = audit_log.sync_lines(); !error.empty()) {
+    print_diagnostic("WARNING: {}\n", error);
+    text += fmt::format("WARNING: {}\n", error);
+    state_.exit_status = get_exit_status(combine_verdicts(verdict, Verdict::kNoVerdict));
+  }
   state_.has_finished = true;
   mark_cycle_limit(front_end_.directory, state_.cycle_limit);
   store_or_report_exit(front_end_.directory, state_, text);

@@ -51,11 +51,11 @@ void SaveService::begin_request(TimeNs time_ns) {
   waiting_requests_.pop_front();
   if (!request_->arguments.contains("path")) return;
   const TimingConfig& timing = scenario_.plant.timing;
-  write_state_files_();
   try {
+    write_state_files_();
     request_->files =
         capture_state_files(directory_, timing.first_cycle + time_ns / from_us(timing.cycle_us) + kCycleMargin);
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     send_control_packet(request_->socket.get(), format_unavailable_reply(error.what()));
     request_.reset();
   }

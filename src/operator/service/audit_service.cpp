@@ -3,6 +3,7 @@
 #include "operator/audit/acknowledgement_changes.h"
 #include "operator/audit/users.h"
 #include "operator/plant/control_socket.h"
+#include "storage/file_verifier.h"
 
 namespace peerex {
 namespace {
@@ -11,24 +12,37 @@ using nlohmann::json;
 
 /// More than the gateways can have in progress.
 constexpr std::size_t kMaxRecentEntryCount = 4096;
-constexpr std::chrono::seconds kRetryInterval{1};
+constexpr std::chrono::seconds kCheckInterval{1};
+/// A write reaches only the page cache. Once one has taken longer, the plant continues without it.
+constexpr std::chrono::milliseconds kWriteTimeout{250};
 
 }  // namespace
 
-AuditService::AuditService(const PlantDirectory& directory, int unit_count, bool is_replicated)
-    : is_replicated_(is_replicated), log_(directory), syncer_(directory), setpoints_(unit_count) {}
-
 void AuditService::advance(TimeNs time_ns) {
   time_ns_ = time_ns;
+  log_.end_dropping();
+  if (!log_.is_replicated()) return;
   const auto now = std::chrono::steady_clock::now();
-  if (now < next_retry_time_) return;
-  next_retry_time_ = now + kRetryInterval;
-  const std::string error = get_error();
-  if (error.empty()) return;
-  if (is_replicated_) throw std::runtime_error("this host's disk failed: " + error);
-  if (log_.get_write_error().empty()) log_.discard_written_lines();
-  log_.write_lines();
-  syncer_.request_sync(log_.get_segment_number());
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kCheckInterval;
+  if (const std::string error = log_.get_write_error(); !error.empty())
+    throw std::runtime_error("this host's disk failed: " + error);
+  rethrow_damage();
+}
+
+void AuditService::wait_for_new_entries() {
+  if (std::exchange(has_new_entry_, false) && !log_.is_replicated()) log_.write_lines(kWriteTimeout);
+}
+
+void AuditService::finish_replicated_log() {
+  if (const std::string error = log_.sync_lines(); !error.empty() || !log_.get_write_error().empty())
+    throw std::runtime_error("this host's disk failed: " + (error.empty() ? log_.get_write_error() : error));
+  log_.get_verifier().verify_all_segments();
+  rethrow_damage();
+}
+
+void AuditService::rethrow_damage() {
+  if (const std::string damage = log_.get_verifier().get_damage(); !damage.empty()) throw DamagedFileError(damage);
 }
 
 json AuditService::add_report(json report, const json& patch) {
@@ -36,6 +50,7 @@ json AuditService::add_report(json report, const json& patch) {
   RecentEntry& entry = position->second;
   if (is_first) {
     recent_keys_.push_back(position->first);
+    has_new_entry_ = true;
   } else {
     report["id"] = entry.id;
     // Each unit's part of a station's setpoint reports the attempt, and an attempt can arrive after its result.
@@ -45,7 +60,6 @@ json AuditService::add_report(json report, const json& patch) {
   report["plant_ms"] = to_ms(entry.time_ns / kMicrosecond * kMicrosecond);
   if (report.contains("unit")) update_setpoints(report, entry, is_first);
   report["id"] = entry.id = log_.append_entry(report, patch);
-  syncer_.request_sync(log_.get_segment_number());
   if (recent_keys_.size() > kMaxRecentEntryCount) {
     recent_entries_.erase(recent_keys_.front());
     recent_keys_.pop_front();
@@ -78,32 +92,27 @@ void AuditService::change_user(const json& request) {
   json entry = request.at("audit");
   entry["plant_ms"] = to_ms(time_ns_ / kMicrosecond * kMicrosecond);
   peerex::change_user(log_, request, std::move(entry));
-  syncer_.request_sync(log_.get_segment_number());
+  // `peerex user list` reads the files.
+  log_.write_lines(kWriteTimeout);
 }
 
 void AuditService::complete_snapshot_restore(json entry, const json& acknowledgements) {
   json changes = make_merge_patch(log_.get_state().get_acknowledgements(), acknowledgements);
   entry["result"] = "applied";
   log_.append_entry(std::move(entry), {{"acknowledgements", std::move(changes)}});
-  syncer_.request_sync(log_.get_segment_number());
 }
 
 void AuditService::send_reply(FileDescriptor socket, std::string packet, std::string failure_message) {
-  if (!failure_message.empty() && !log_.get_write_error().empty()) {
-    send_control_packet(socket.get(), format_unavailable_reply(failure_message + log_.get_write_error()));
-  } else if (is_replicated_) {
-    send_control_packet(socket.get(), packet);
-  } else {
-    syncer_.request_sync(log_.get_segment_number(), {std::move(socket), std::move(packet), std::move(failure_message)});
-  }
+  auto send_result = [socket = std::make_shared<FileDescriptor>(std::move(socket)), packet = std::move(packet),
+                      failure_message = std::move(failure_message)](const std::string& error) {
+    const bool has_failed = !error.empty() && !failure_message.empty();
+    send_control_packet(socket->get(), has_failed ? format_unavailable_reply(failure_message + error) : packet);
+  };
+  log_.is_replicated() ? send_result("") : log_.call_when_durable(std::move(send_result));
 }
 
 bool AuditService::is_revoked(const json& report) const {
   return peerex::is_revoked(log_.get_state(), report.at("user"), report.at("token_hash"));
-}
-
-std::string AuditService::get_error() const {
-  return log_.get_write_error().empty() ? syncer_.get_error() : log_.get_write_error();
 }
 
 }  // namespace peerex

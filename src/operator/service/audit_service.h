@@ -5,7 +5,6 @@
 
 #include "core/setpoint.h"
 #include "operator/audit/audit_log.h"
-#include "operator/service/audit_syncer.h"
 
 namespace peerex {
 
@@ -13,13 +12,19 @@ namespace peerex {
 /// order, so every replica writes the same.
 class AuditService {
  public:
-  /// `is_replicated`: the hosts' log already makes each request durable, and a host whose disk fails must stop.
-  AuditService(const PlantDirectory& directory, int unit_count, bool is_replicated);
+  /// `log` outlives the service. If it is replicated, the hosts' log already makes each request durable.
+  AuditService(AuditLog& log, int unit_count) : log_(log), setpoints_(unit_count) {}
 
   /// Takes the setpoint with which `unit` starts, which a gateway learns only from the unit's first status.
   void set_initial_setpoint(UnitId unit, const Setpoint& setpoint) { setpoints_.at(unit) = setpoint; }
-  /// Call it in each cycle, before the requests. Repeats a failed write, or throws if the plant is replicated.
+  /// Call it in each cycle, before the requests. A replicated log throws if its disk fails, and DamagedFileError if a
+  /// closed segment has changed.
   void advance(TimeNs time_ns);
+  /// Call it after the requests, before they can have an effect. Waits briefly until the files have their entries, so
+  /// that a kill loses none.
+  void wait_for_new_entries();
+  /// Ends the run of a replicated log: makes it durable and verifies it. Throws as advance() does.
+  void finish_replicated_log();
 
   /// Logs a report of the entry report["key"]. Until a report has a "result", that is `unknown`. A setpoint's report
   /// has its "unit", and the setpoint that the gateway knows as "old_mode", "old_value" and "old_version". Returns the
@@ -39,7 +44,7 @@ class AuditService {
   /// Returns whether the token with which `report` was authorised has been revoked since.
   [[nodiscard]] bool is_revoked(const nlohmann::json& report) const;
   /// Empty unless the disk refuses the log.
-  [[nodiscard]] std::string get_error() const;
+  [[nodiscard]] std::string get_error() const { return log_.get_error(); }
   [[nodiscard]] AuditLog& get_log() { return log_; }
 
   /// The log is no part of this state, because a return to a snapshot must not shorten it.
@@ -60,11 +65,12 @@ class AuditService {
   /// Sets the old value of a setpoint's `report` to the newest one that precedes it.
   void update_setpoints(nlohmann::json& report, RecentEntry& entry, bool is_first);
 
-  bool is_replicated_;
-  AuditLog log_;
-  AuditSyncer syncer_;
+  void rethrow_damage();
+
+  AuditLog& log_;
+  bool has_new_entry_ = false;
   TimeNs time_ns_ = 0;
-  std::chrono::steady_clock::time_point next_retry_time_;
+  std::chrono::steady_clock::time_point next_check_time_;
   /// By key, and the keys in the order of their first reports.
   std::map<std::string, RecentEntry> recent_entries_;
   std::deque<std::string> recent_keys_;

@@ -18,11 +18,11 @@ class AuditDamageTest : public testing::Test {
   static constexpr std::size_t kBlockBytes = 4096;
 
   void append_entries(int count) {
-    for (int index = 0; index < count; ++index) log_.append_entry({{"action", "fault"}, {"result", "applied"}});
+    for (int index = 0; index < count; ++index) log_->append_entry({{"action", "fault"}, {"result", "applied"}});
   }
 
   void add_user(const char* name) {
-    change_user(log_, {{"name", name}, {"role", "operator"}, {"token_hash", hash_token(name)}}, json::object());
+    change_user(*log_, {{"name", name}, {"role", "operator"}, {"token_hash", hash_token(name)}}, json::object());
   }
 
   /// Returns the log, in which ann is a user and bob has been one.
@@ -30,9 +30,9 @@ class AuditDamageTest : public testing::Test {
     add_user("ann");
     add_user("bob");
     append_entries(entry_count);
-    change_user(log_, {{"name", "bob"}}, json::object());
+    change_user(*log_, {{"name", "bob"}}, json::object());
     append_entries(entry_count);
-    return read_segment(1);
+    return close_log();
   }
 
   /// As write_log(), with two adjacent lines for each change.
@@ -40,13 +40,20 @@ class AuditDamageTest : public testing::Test {
     const auto change_user = [&](const char* name, const json& user) {
       json entry{{"action", "user_change"}};
       const json patch{{"users", {{name, user}}}};
-      entry["id"] = log_.append_entry(entry, patch);
-      log_.append_entry(entry, patch);
+      entry["id"] = log_->append_entry(entry, patch);
+      log_->append_entry(entry, patch);
     };
     for (const char* name : {"ann", "bob"}) change_user(name, {{"role", "operator"}, {"token_hash", hash_token(name)}});
     append_entries(entry_count);
     change_user("bob", nullptr);
     append_entries(entry_count);
+    return close_log();
+  }
+
+  /// Returns the first segment. An open log would repair the damage.
+  std::string close_log() {
+    EXPECT_EQ(log_->sync_lines(), "");
+    log_.reset();
     return read_segment(1);
   }
 
@@ -91,7 +98,7 @@ class AuditDamageTest : public testing::Test {
 
   TemporaryDirectory root_;
   PlantDirectory directory_{root_.get_path()};
-  AuditLog log_{directory_};
+  std::optional<AuditLog> log_{directory_};
 };
 
 TEST_F(AuditDamageTest, NoDamagedByteChangesTheUsers) {
@@ -114,8 +121,7 @@ TEST_F(AuditDamageTest, NoZeroedBlockAfterTheAdditionsChangesTheUsers) {
 TEST_F(AuditDamageTest, NoZeroedRangeRestoresAToken) {
   for (const bool is_padded : {false, true}) {
     remove_all(directory_.get_audit_directory());
-    std::destroy_at(&log_);
-    std::construct_at(&log_, directory_);
+    log_.emplace(directory_);
     const std::string text = is_padded ? write_log(3) : write_log_of_release_0_4_0(3);
     for (std::size_t offset = 0; offset < text.size(); offset += 7) {
       for (const std::size_t max_size : {kSectorBytes, kBlockBytes, 4 * kBlockBytes}) {
@@ -128,11 +134,12 @@ TEST_F(AuditDamageTest, NoZeroedRangeRestoresAToken) {
 }
 
 TEST_F(AuditDamageTest, NoDamagedByteOfAHeaderHidesOrRepeatsAnEntry) {
-  AuditLog log(directory_, {200, 100});
+  log_.emplace(directory_, AuditLogLimits{200, 100});
   for (int id = 1; id <= 20; ++id) {
-    log.append_entry({{"action", "setpoint"}, {"result", "unknown"}});
-    if (id > 1) log.append_entry({{"id", id - 1}, {"action", "setpoint"}, {"result", "acknowledged"}});
+    log_->append_entry({{"action", "setpoint"}, {"result", "unknown"}});
+    if (id > 1) log_->append_entry({{"id", id - 1}, {"action", "setpoint"}, {"result", "acknowledged"}});
   }
+  close_log();
   const std::vector<std::uint64_t> expected_ids = list_ids(3);
   for (const std::uint64_t number : {2, 3}) {
     const std::string text = read_segment(number);

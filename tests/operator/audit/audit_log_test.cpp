@@ -25,11 +25,19 @@ class AuditLogTest : public testing::Test {
 
   static std::uint64_t append_setpoint(AuditLog& log, const char* result = "unknown", json entry = json::object()) {
     entry.update({{"unix_ms", 1'700'000'000'123}, {"action", "setpoint"}, {"result", result}});
-    return log.append_entry(entry);
+    const std::uint64_t id = log.append_entry(entry);
+    std::ignore = log.sync_lines();
+    return id;
   }
 
   static void add_user(AuditLog& log, const char* name) {
     change_user(log, {{"name", name}, {"role", "operator"}, {"token_hash", hash_token(name)}}, json::object());
+    std::ignore = log.sync_lines();
+  }
+
+  static void remove_user(AuditLog& log, const char* name) {
+    change_user(log, {{"name", name}}, json::object());
+    std::ignore = log.sync_lines();
   }
 
   [[nodiscard]] json read_page(const AuditFilter& filter = {}, std::size_t limit = 1000) const {
@@ -87,7 +95,7 @@ TEST_F(AuditLogTest, KeepsUsersWhoseEntriesAreDeleted) {
   add_user(log, "ann");
   add_user(log, "bob");
   follower.read_changes(directory_);
-  change_user(log, {{"name", "bob"}}, json::object());
+  remove_user(log, "bob");
   for (int index = 0; index < 100; ++index) append_setpoint(log);
   EXPECT_EQ(list_audit_segments(directory_).size(), kLimits.segment_count);
   EXPECT_EQ(read_page()["first_id"], list_values("id").back());
@@ -98,10 +106,11 @@ TEST_F(AuditLogTest, KeepsUsersWhoseEntriesAreDeleted) {
 }
 
 TEST_F(AuditLogTest, ContinuesAfterAWriteThatWasInterruptedAtAnyByte) {
-  AuditLog log(directory_);
-  append_setpoint(log, "acknowledged");
+  std::optional<AuditLog> log(directory_);
+  append_setpoint(*log, "acknowledged");
   const std::size_t intact_size = read_audit_segment(directory_, 1).size();
-  append_setpoint(log, "acknowledged", {{"reason", std::string(100, 'x')}});
+  append_setpoint(*log, "acknowledged", {{"reason", std::string(100, 'x')}});
+  log.reset();
   const std::string text = read_audit_segment(directory_, 1);
   for (std::size_t size = 0; size < text.size(); ++size) {
     std::filesystem::remove(get_audit_segment_path(directory_, 1));
@@ -115,10 +124,11 @@ TEST_F(AuditLogTest, ContinuesAfterAWriteThatWasInterruptedAtAnyByte) {
 }
 
 TEST_F(AuditLogTest, OneDamagedLineRestoresNoTokenAndIsCounted) {
-  AuditLog log(directory_);
-  add_user(log, "ann");
-  add_user(log, "bob");
-  change_user(log, {{"name", "bob"}}, json::object());
+  std::optional<AuditLog> log(directory_);
+  add_user(*log, "ann");
+  add_user(*log, "bob");
+  remove_user(*log, "bob");
+  log.reset();
   const std::string text = read_audit_segment(directory_, 1);
   for (std::size_t offset = 0; offset < text.size(); offset = text.find('\n', offset) + 1) {
     write_at(open_file(get_audit_segment_path(directory_, 1), O_WRONLY), 0,
@@ -131,14 +141,15 @@ TEST_F(AuditLogTest, OneDamagedLineRestoresNoTokenAndIsCounted) {
 }
 
 TEST_F(AuditLogTest, LoadingACheckpointRemovesLaterLinesAndChangesNoSharedFile) {
-  AuditLog log(directory_, {200, 100});
-  add_user(log, "ann");
-  append_setpoint(log);
-  const StateBytes bytes = save_state_bytes(log);
+  std::optional<AuditLog> log(std::in_place, directory_, AuditLogLimits{200, 100});
+  add_user(*log, "ann");
+  append_setpoint(*log);
+  const StateBytes bytes = save_state_bytes(*log);
   const std::filesystem::path link = root_.get_path() / "link";
-  create_hard_link(get_audit_segment_path(directory_, log.get_segment_number()), link);
-  add_user(log, "bob");
-  for (int index = 0; index < 20; ++index) append_setpoint(log);
+  create_hard_link(get_audit_segment_path(directory_, log->get_segment_number()), link);
+  add_user(*log, "bob");
+  for (int index = 0; index < 20; ++index) append_setpoint(*log);
+  log.reset();
   const std::string shared_text = read_file(link);
 
   AuditLog restored(directory_);
@@ -152,16 +163,17 @@ TEST_F(AuditLogTest, LoadingACheckpointRemovesLaterLinesAndChangesNoSharedFile) 
 
 TEST_F(AuditLogTest, BuffersALimitedSizeWhileTheDiskRefusesWrites) {
   create_directories(directory_.get_state_directory());
+  AuditLog log(directory_, kLimits);
   // No directory can be created through a dangling link.
   create_symlink(root_.get_path() / "absent", directory_.get_audit_directory());
-  AuditLog log(directory_, kLimits);
   for (int index = 0; index < 100; ++index) append_setpoint(log);
   add_user(log, "ann");
   EXPECT_FALSE(log.get_write_error().empty());
   remove(directory_.get_audit_directory());
+  EXPECT_EQ(log.sync_lines(), "");
+  EXPECT_TRUE(has_user("ann"));
   EXPECT_EQ(append_setpoint(log), 102);
   EXPECT_EQ(log.get_write_error(), "");
-  EXPECT_TRUE(has_user("ann"));
   EXPECT_EQ(list_values("id").back(), 1);
   EXPECT_LT(list_values("id").size(), 30);
 }
@@ -182,12 +194,14 @@ TEST_F(AuditLogTest, RefusesALaterFormatVersion) {
 }
 
 TEST_F(AuditLogTest, OldValueIsThePreviousAcknowledgedSetpointWhateverTheGatewayKnew) {
-  AuditService service(directory_, 1, false);
+  AuditLog log(directory_);
+  AuditService service(log, 1);
   const auto add_report = [&](const char* key, double value_pu, std::optional<int> version) {
     json report{{"key", key},       {"unit", 0},        {"action", "setpoint"},  {"old_mode", "voltage"},
                 {"old_value", 1.0}, {"old_version", 0}, {"new_mode", "voltage"}, {"new_value", value_pu}};
     if (version) report.update({{"result", "acknowledged"}, {"version", *version}});
     service.add_report(report);
+    log.write_lines();
   };
   add_report("first", 1.01, std::nullopt);
   add_report("concurrent", 1.02, std::nullopt);
