@@ -126,7 +126,7 @@ std::vector<RecordStore::Result> RecordStore::step(std::span<const StorageComple
     }
   }
   int budget = kMaxSubmissionsPerStep;
-  const int job_budget = std::min<int>(ready_jobs_.size(), budget / 2);
+  const int job_budget = std::min(static_cast<int>(ready_jobs_.size()), budget / 2);
   for (; budget > job_budget && !queued_removals_.empty(); --budget, queued_removals_.pop_front()) {
     if (!disk_.submit({.tag = make_tag(TagOwner::kStoreRemoval),
                        .operation = StorageOperation::kRemove,

@@ -12,8 +12,7 @@ std::set<RecordKey> list_unindexed_records(const Catalog::RecordMap& records, co
     int unit_number = 0;
     int sensor_number = 0;
     RecordKey key;
-    // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): no file is deleted by any other name than the
-    // key's.
+    // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): the widths exclude an overflow.
     if (std::sscanf(file.path.c_str(), "%*[a-z]/u%3d_s%2d_%18" SCNd64, &unit_number, &sensor_number,
                     &key.trigger_cycle) != 3)
       continue;

@@ -87,7 +87,7 @@ std::uint64_t RequestIdLog::skip_recent_records() {
         if (slot.format_version != 0) sequences.push_back(slot.sequence);
       }
       const auto last_evictable =
-          sequences.begin() + std::min<std::ptrdiff_t>((capacity_ - 1) / 8, std::ssize(sequences) - 1);
+          sequences.begin() + static_cast<std::ptrdiff_t>(std::min((capacity_ - 1) / 8, sequences.size() - 1));
       std::ranges::nth_element(sequences, last_evictable);
       max_evictable_sequence_ = *last_evictable;
       eviction_count_ = 0;

@@ -43,19 +43,19 @@ void RequestExpiry::raise_newest_expiry(UnitId unit, TimeNs expiry_ns) {
 }
 
 void RequestExpiry::record_write(const json& request) {
-  if (is_write(request)) raise_newest_expiry(*find_written_unit(request), *find_expiry_ns(request));
+  if (is_write(request)) raise_newest_expiry(find_written_unit(request).value(), find_expiry_ns(request).value());
 }
 
 void RequestExpiry::record_executed_write(const json& request) {
   if (is_write(request) && !request.value("is_expired", false))
-    raise_newest_expiry(*find_written_unit(request), get_time_ns(kMaxRequestAge));
+    raise_newest_expiry(find_written_unit(request).value(), get_time_ns(kMaxRequestAge));
 }
 
 bool RequestExpiry::is_superseded(const json& request) const {
   if (!is_write(request)) return false;
   const TimeNs newest_ns =
-      std::max(newest_write_expiries_ns_.at(*find_written_unit(request)), unknown_write_expiry_ns_);
-  return newest_ns - kMinClientTimeoutNs > *find_expiry_ns(request);
+      std::max(newest_write_expiries_ns_.at(find_written_unit(request).value()), unknown_write_expiry_ns_);
+  return newest_ns - kMinClientTimeoutNs > find_expiry_ns(request).value();
 }
 
 void RequestExpiry::mark_request(json& request) const {
