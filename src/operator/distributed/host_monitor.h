@@ -45,6 +45,8 @@ struct ReplicaReport {
   TimeNs log_wait_ns = 0;
   /// Counts the intervals in which it has waited for a rack. It ends such a wait itself.
   std::uint64_t rack_wait_count = 0;
+  /// By cycle: its own checksums of the state, where the executor has logged others. See checksum_vote.h.
+  std::map<Cycle, std::uint64_t> disputed_checksums;
   /// RunEnd::number and is_reported, or 0 and false.
   std::uint64_t finished_run_number = 0;
   bool is_verdict_reported = false;

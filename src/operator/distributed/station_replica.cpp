@@ -31,6 +31,15 @@ constexpr TimeNs kMaxCheckpointIntervalNs = 60 * kSecond;
 constexpr std::uint64_t kMaxCheckpointEntryCount = 30'000;
 /// How many failure timeouts a new run waits for a live host to copy its initial state.
 constexpr int kStartTimeoutCount = 3;
+/// How long a dispute waits for the hosts that are behind.
+constexpr TimeNs kVoteTimeoutNs = 60 * kSecond;
+
+[[noreturn]] void throw_divergence_error(std::string_view others, Cycle cycle) {
+  throw std::runtime_error(
+      fmt::format("this host has computed another state than {} by cycle {}; check that all hosts have the same C "
+                  "library, and start this one again with an empty directory",
+                  others, cycle));
+}
 
 }  // namespace
 
@@ -461,15 +470,35 @@ std::uint64_t StationReplica::update_checksums(SimulationControl& control, Cycle
   if (own_checksums_.size() > kMaxChecksumCount) own_checksums_.erase(own_checksums_.begin());
   for (auto entry = logged_checksums_.begin(); entry != logged_checksums_.end() && entry->first <= segment_cycle;
        entry = logged_checksums_.erase(entry)) {
-    if (const auto own = own_checksums_.find(entry->first);
-        own != own_checksums_.end() && own->second != entry->second) {
-      throw std::runtime_error(fmt::format(
-          "this host has computed another state than the executor by cycle {}; check that both have the same C "
-          "library, and start it again with an empty directory",
-          entry->first));
-    }
+    if (const auto own = own_checksums_.find(entry->first); own != own_checksums_.end() && own->second != entry->second)
+      dispute_checksum(*own);
   }
+  if (const auto cycle =
+          find_outvoted_cycle(host_.monitor.list_agreeing_reports(), host_.replication.get_quorum(), own_checksums_))
+    throw_divergence_error("the majority of the hosts", *cycle);
   return checksum;
+}
+
+void StationReplica::dispute_checksum(StateChecksum checksum) {
+  host_.router.set_replica_current(false);
+  host_.monitor.update_report([&](ReplicaReport& report) { add_dispute(report, checksum); });
+  // The other hosts must compute up to here before they can vote.
+  if (own_failures_.empty()) host_.monitor.set_progress({cycle_, state_.read_point.index, 0, compute_time_ns_}, true);
+  const TimeNs deadline_ns = read_monotonic_clock_ns() + kVoteTimeoutNs;
+  for (;; std::this_thread::sleep_for(std::chrono::nanoseconds(kWaitTimeoutNs))) {
+    host_.poll_host();
+    // Another follower can compare the checksum one period later.
+    const VoteResult result = count_votes(host_.monitor.list_live_reports(), host_.replication.get_quorum(), checksum,
+                                          start_.log_index, cycle_ + 2 * kChecksumPeriodCycles);
+    if (result == VoteResult::kWon) break;
+    if (result == VoteResult::kLost || read_monotonic_clock_ns() > deadline_ns)
+      throw_divergence_error("the executor", checksum.first);
+  }
+  log_host_message(
+      fmt::format("the majority has computed another state than the executor by cycle {}", checksum.first));
+  // The wait is no part of the segment's time.
+  segment_start_ns_ = read_monotonic_clock_ns();
+  if (is_executing_) host_.router.set_replica_current(true);
 }
 
 }  // namespace peerex

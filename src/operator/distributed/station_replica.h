@@ -3,6 +3,7 @@
 #include "cluster/remote/rack_executor.h"
 #include "core/cpus.h"
 #include "executor/movable/movable_executor.h"
+#include "operator/distributed/checksum_vote.h"
 #include "operator/distributed/input_sequencer.h"
 #include "operator/distributed/request_router.h"
 #include "operator/distributed/run_start.h"
@@ -98,6 +99,8 @@ class StationReplica {
   [[nodiscard]] nlohmann::json describe_run() const;
   /// Returns the state's checksum in one cycle of many, and otherwise 0. Compares those that the executor has logged.
   [[nodiscard]] std::uint64_t update_checksums(SimulationControl& control, Cycle segment_cycle);
+  /// Returns once a majority has computed `checksum` too, and otherwise throws.
+  void dispute_checksum(StateChecksum checksum);
 
   ReplicaHost host_;
   const RunStart& start_;
