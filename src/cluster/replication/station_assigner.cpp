@@ -162,12 +162,17 @@ SharedState StationAssigner::plan_transition() {
 }
 
 std::optional<StationAssigner::SharedChange> StationAssigner::plan_start() const {
-  if (live_hosts_ != options_.quorum.get_all_hosts() || reports_.size() < live_hosts_.count()) return std::nullopt;
+  if (live_hosts_ != options_.quorum.get_all_hosts()) return std::nullopt;
   SharedChange change{
       {.identifier = options_.incarnation, .quorum = options_.quorum, .added_hosts = options_.added_hosts},
       options_.self * kRankDelayNs};
   change.state.incarnations.resize(options_.quorum.host_count);
-  for (const auto& [host, report] : reports_) change.state.incarnations[host] = report.incarnation;
+  // A host with an empty disk also gets the reports of added hosts, which options_.quorum may lack.
+  for (std::size_t host = 0; host < options_.quorum.host_count; ++host) {
+    if (!live_hosts_[host]) continue;
+    if (!reports_.contains(host)) return std::nullopt;
+    change.state.incarnations[host] = reports_.at(host).incarnation;
+  }
   for (const HostId host : options_.station_hosts)
     change.state.executors.push_back({1, host, reports_.at(host).incarnation});
   return change;
