@@ -21,7 +21,7 @@ that has given it the epoch, and each change of the rule is a new epoch of the s
 2. Once it reports both, the executor proposes the *joint* rule, in which a quorum is one of the old voters and one of the new, together with a new epoch.
 3. Once the executor has committed the whole log in that epoch, it proposes the new rule with another epoch.
 
-A removal drains the host, and then takes steps 2 and 3. Any successor continues a change from the state, and no step is proposed unless the live hosts are a quorum under it.
+A removal drains the host, and then takes steps 2 and 3. Any successor continues a change from the state, and no step is proposed unless the hosts that [have the run](executor-choice.md) are a quorum under it.
 
 The joint step also keeps the [catch-up](catch-up.md) of a host that has lost its disk sound. My first design changed the register's voters in one step, since its instances are independent. But a host
 that has forgotten its vote on version n + 2 can read a quorum of version n in which nobody has learnt n + 1. With successive rules that intersect, that quorum has a host that voted on n + 2. For the same

@@ -1,1 +1,1 @@
-peerex_add_tests(operator_distributed peerex_operator_distributed)
+peerex_add_tests(operator_distributed peerex_operator_distributed peerex_cluster_launch)
