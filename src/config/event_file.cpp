@@ -239,6 +239,12 @@ class EventReader {
       table.reject("repeat_interval_ms",
                    fmt::format("the repetitions exceed the limit of {} ms", to_ms(kMaxScenarioTimeNs)));
     }
+    // The line's trip ends the fault, and an end may follow that of the run.
+    if (event.start_ns > end_ns_ && event.type == EventType::kGridFault) {
+      table.reject("reclose_ms",
+                   fmt::format("the fault at the reclosing starts at {} ms, after the end of the run; duration_ms = {}",
+                               format_toml_time_ms(event.start_ns), format_toml_time_ms(end_ns_)));
+    }
     // The file's size limits the tables that do not expand, which are all that a replay.toml has.
     const std::size_t count = targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
     std::vector<std::string> from_patterns;

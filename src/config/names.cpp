@@ -167,10 +167,17 @@ std::vector<std::vector<StationTarget>> NameTable::read_station_targets(std::spa
   std::vector<std::map<Target, std::size_t>> indices(tables.size());
   for (std::string& pattern : patterns) {
     StationSet stations = kAllStations;
+    const std::size_t dot = pattern.find('.');
     const auto is_known = [&](const NameTable* table) { return table->targets_.contains(pattern); };
-    // Within a station, only the name of a failure group can start with "s".
-    if (const std::size_t dot = pattern.find('.');
-        pattern.starts_with('s') && dot != std::string::npos && std::ranges::none_of(tables, is_known)) {
+    const auto is_prefixed_name = [&] {
+      if (station_names == nullptr || station_names->targets_.size() < 2) return false;
+      const auto matches = station_names->match_pattern(pattern.substr(0, dot));
+      return matches && tables[is_by_station ? matches->front().index : 0]->targets_.contains(pattern.substr(dot + 1));
+    };
+    // Within a station, only the name of a failure group can start with "s". A cascade's prefix takes precedence over
+    // such a name, so that each group has a target of its own.
+    if (pattern.starts_with('s') && dot != std::string::npos &&
+        (std::ranges::none_of(tables, is_known) || is_prefixed_name())) {
       if (station_names == nullptr) reader.reject(key, "only the target of an event may have a station prefix");
       stations.reset();
       for (const Target station : get_matches(station_names->match_pattern(pattern.substr(0, dot))))

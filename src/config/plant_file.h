@@ -11,6 +11,11 @@ namespace peerex {
 /// Reads and validates the plant's sections. The caller rejects the unknown keys of `root` itself.
 [[nodiscard]] PlantConfig read_plant(TableReader& root);
 
+/// Returns the values that --set gives to the plant-wide sections of the units, each with whether it can have an
+/// effect. It has none if a file has a value of its own for each unit. `plant` is the result of read_plant(root).
+[[nodiscard]] std::vector<std::pair<const toml::node*, bool>> list_unit_overrides(TableReader& root,
+                                                                                  const PlantConfig& plant);
+
 /// Returns the TOML tables in which `plant` differs from the reference plant.
 [[nodiscard]] std::string format_plant(const PlantConfig& plant);
 

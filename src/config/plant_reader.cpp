@@ -276,6 +276,35 @@ std::set<std::filesystem::path> list_plugins(const PlantConfig& plant) {
   return paths;
 }
 
+std::vector<std::pair<const toml::node*, bool>> list_unit_overrides(TableReader& root, const PlantConfig& plant) {
+  const auto format_value = [](UnitConfig unit, const std::string& key) {
+    TableWriter values;
+    visit_unit_sections(unit, values);
+    return values.remove_key(key);
+  };
+  std::vector<std::pair<const toml::node*, bool>> overrides;
+  for (const char* const section : {"generator", "governor", "regulator"}) {
+    for (const std::string& name : root.get_table(section).list_dotted_keys()) {
+      const std::string key = fmt::format("{}.{}", section, name);
+      const toml::node* const value = root.find_value(key);
+      if (!is_override(value->source())) continue;
+      std::vector<const toml::node*> own_values(plant.units.size());
+      apply_named_tables(root.get_table("unit"), NameTable::list_units(plant.layout),
+                         [&](const TableReader& table, Target unit, const OptionalGlob&) {
+                           if (const toml::node* const own_value = table.find_value(key))
+                             own_values[unit.index] = own_value;
+                         });
+      const auto is_from_file = [](const toml::node* node) { return node != nullptr && !is_override(node->source()); };
+      const auto differs = [&](const UnitConfig& unit) {
+        return format_value(unit, key) != format_value(plant.common_unit, key);
+      };
+      overrides.emplace_back(
+          value, !std::ranges::all_of(own_values, is_from_file) || std::ranges::none_of(plant.units, differs));
+    }
+  }
+  return overrides;
+}
+
 PlantConfig read_plant(TableReader& root) {
   PlantConfig plant;
   plant.visit_sections(root);

@@ -30,6 +30,22 @@ TableWriter write_sections(PlantConfig plant) {
 
 bool has_ratings(const PlantConfig& plant) { return plant.units.front().generator.rating_mva > 0; }
 
+/// Rejects a plant-wide value in --set that no unit of any station gets, as in a plant that `peerex import` wrote.
+void reject_hidden_overrides(std::span<TableReader> readers, std::span<const PlantConfig> plants) {
+  std::map<std::string, bool> has_effects;
+  for (std::size_t station = 0; station < plants.size(); ++station) {
+    for (const auto& [value, has_effect] : list_unit_overrides(readers[station], plants[station]))
+      has_effects[format_location(value->source())] |= has_effect;
+  }
+  for (const auto& [location, has_effect] : has_effects) {
+    if (has_effect) continue;
+    throw InputError(
+        "{}: has no effect, because the file sets that key for every unit in [unit.NAME], which overrides the "
+        "plant-wide value; put unit.NAME before the key, as in unit.u01.generator.h",
+        location);
+  }
+}
+
 }  // namespace
 
 std::vector<toml::table> list_documents(toml::table scenario, std::span<const std::string> overrides) {
@@ -87,6 +103,7 @@ PlantConfig StationTables::read_plants() {
     plants.push_back(call_for_station(readers_.size() > 1, station, [&] { return read_station(station); }));
     if (station > 0) check_common_keys(station, plants.back(), plants.front());
   }
+  reject_hidden_overrides(readers_, plants);
   root_.add_known_keys(readers_.front());
   PlantConfig plant = plants.front();
   if (plants.size() > 1) plant.stations = std::make_shared<const std::vector<PlantConfig>>(std::move(plants));

@@ -28,7 +28,6 @@ TEST(LineProtection, OpensAndReclosesTheFaultedLine) {
                            "permanent = true"),
               ElementsAre("100 line_to_ground for 80", "180 line2 pole for 500", "680 line_to_ground for 80",
                           "760 line2 for inf"));
-  EXPECT_EQ(expand_fault("duration_ms = 80, line = 1, reclose_ms = 5000, permanent = true").size(), 2);
 }
 
 TEST(LineProtection, RejectsWhatNoProtectionDoes) {
@@ -43,6 +42,12 @@ TEST(LineProtection, RejectsWhatNoProtectionDoes) {
             "reclose_ms of at most 10000"}}) {
     EXPECT_THAT([&] { expand_fault(row.first); }, throws_input_error(row.second));
   }
+}
+
+TEST(LineProtection, RefusesAFaultThatWouldReturnAfterTheEnd) {
+  EXPECT_THAT([] { return expand_fault("duration_ms = 80, line = 1, reclose_ms = 15000, permanent = true"); },
+              throws_input_error("the fault at the reclosing starts at 15180 ms, after the end of the run"));
+  EXPECT_THAT(expand_fault("duration_ms = 5000, line = 1"), ElementsAre("100 three_phase for 5000"));
 }
 
 }  // namespace
