@@ -77,6 +77,10 @@ BaseCase run_base_scenario(Scenario scenario, const BatchOptions& options) {
   return base;
 }
 
+std::pair<Verdict, std::optional<Consequence>> get_severity(const BaseCase& base) {
+  return {get_json_verdict(base.result), parse_enum<Consequence>(base.result.at("consequence").get<std::string>())};
+}
+
 }  // namespace
 
 std::vector<EventSpan> BaseCase::list_spans(std::optional<int> station) const {
@@ -95,16 +99,16 @@ ScenarioTask set_task_duration(ScenarioTask task, TimeNs duration_ns) {
 }
 
 BaseCase run_base_case(const ScenarioTask& task, const BatchOptions& options) {
-  BaseCase first = run_base_scenario(task.load_scenario(true), options);
-  if (!first.result[kNeedsLongerRunKey]) return first;
-  const TimeNs full_duration_ns = first.scenario.duration_ns;
+  BaseCase worst = run_base_scenario(task.load_scenario(true), options);
+  if (!worst.result[kNeedsLongerRunKey]) return worst;
+  const TimeNs full_duration_ns = worst.scenario.duration_ns;
   for (std::optional<TimeNs> duration_ns = full_duration_ns;
        (duration_ns = extend_duration(*duration_ns, full_duration_ns));) {
     BaseCase longer = run_base_scenario(set_task_duration(task, *duration_ns).load_scenario(true), options);
-    if (!longer.result[kNeedsLongerRunKey] || get_json_verdict(longer.result) > get_json_verdict(first.result))
-      return longer;
+    if (!longer.result[kNeedsLongerRunKey]) return longer;
+    if (get_severity(longer) > get_severity(worst)) worst = std::move(longer);
   }
-  return first;
+  return worst;
 }
 
 }  // namespace peerex

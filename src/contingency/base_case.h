@@ -15,7 +15,7 @@ struct BaseCase {
     TimeInterval interval;
   };
 
-  /// With the duration that its verdict needed, if one was found.
+  /// With the duration that its verdict needed, or else the shortest one that showed its worst result.
   Scenario scenario;
   /// From describe_case_run(), with `warnings`.
   BatchJson result;

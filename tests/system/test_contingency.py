@@ -201,3 +201,14 @@ def test_force_replaces_a_study_and_keeps_the_files_of_the_user():
     Path("out/cases/0.toml").rename("out/cases/mine.toml")
     run_peerex(*arguments, "--force")
     assert [path.name for path in Path("out/cases").iterdir()] == ["mine.toml"]
+
+
+def test_base_case_is_extended_while_it_is_outside_and_unsettled():
+    # The run is `undecided` at 3 s, and `outside` but unsettled at 4 s. The unit trips at 6.9 s.
+    rising_grid = 'event = [{ at_ms = 100, type = "grid_voltage", value_pu = 1.5, ramp_ms = 6000 }]'
+    scenario = write_scenario(f"duration_ms = 3000\n{PLANT}{rising_grid}")
+    run_peerex("contingency", scenario, "--at-ms", 500, "--shard", "1/16", "--jobs", 2, "--output", "study",
+               expected_status=1)
+    study = read_study("study")
+    assert study["study"]["base_case"]["consequence"] == "trip"
+    assert {case["consequence"] for case in study["cases"]} == {"trip"}
