@@ -52,6 +52,7 @@ std::string describe_findings(const ProcedureResult& procedure) {
     if (run.verdict == Verdict::kPass) continue;
     findings.push_back(fmt::format("runs/{} has the verdict {}{}{}", run.name, get_name(run.verdict),
                                    run.promise_names.empty() ? "" : " for ", fmt::join(run.promise_names, ", ")));
+    for (const auto& [clause, message] : run.machine_findings) findings.push_back(message);
   }
   if (!procedure.error.empty()) findings.push_back(procedure.error);
   return fmt::to_string(fmt::join(findings, "; "));

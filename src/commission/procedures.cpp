@@ -46,6 +46,14 @@ ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
     if (verdict == run.verdict) run.promise_names.push_back(get_name(promise));
   }
   run.report_verdict = trace.assessment.verdict;
+  for (const Violation& violation : trace.assessment.get_promise(Promise::kVoltage).violations) {
+    const bool is_machine_state = violation.clause == kTrippedClause || violation.clause == kLostSynchronismClause ||
+                                  violation.clause == kOverspeedClause ||
+                                  violation.clause == kUndampedOscillationClause || violation.clause == kLimitedClause;
+    if (is_machine_state)
+      run.machine_findings.try_emplace(violation.clause,
+                                       fmt::format("{} at {:.0f} ms", violation.message, to_ms(violation.start_ns)));
+  }
   return run;
 }
 
@@ -361,11 +369,17 @@ void test_ride_through(ProcedureContext& context, Experiment& experiment) {
     voltages.front().values[row] = time_ms < 0 ? NAN : get_curve_voltage_pu(curve, time_ms);
   }
   std::vector<ChartSeries> angles;
-  for (const RideThroughPoint& dip : dips) {
-    const std::string variant = fmt::format("dip_{}", angles.size() + 1);
-    const std::string label = fmt::format("{:.3g} pu for {:g} ms", dip.voltage_pu, dip.time_ms);
-    const Experiment faulted = add_dip(experiment, kStimulusS, dip,
-                                       context.runs_directory / fmt::format("{}.{}", context.result.name, variant));
+  // A rotor that a deep dip has accelerated gets less braking power at the next level than after a full recovery. So
+  // the last variant has all levels in one run.
+  for (std::size_t index = 0; index < dips.size() + (dips.size() > 1 ? 1 : 0); ++index) {
+    const bool is_whole_curve = index == dips.size();
+    const std::string variant = is_whole_curve ? "curve" : fmt::format("dip_{}", index + 1);
+    const std::string label = is_whole_curve
+                                  ? "All levels in a row"
+                                  : fmt::format("{:.3g} pu for {:g} ms", dips[index].voltage_pu, dips[index].time_ms);
+    const std::filesystem::path directory = context.runs_directory / fmt::format("{}.{}", context.result.name, variant);
+    const Experiment faulted = is_whole_curve ? add_consecutive_dips(experiment, kStimulusS, dips, directory)
+                                              : add_dip(experiment, kStimulusS, dips[index], directory);
     const Trace trace = context.run_variant(variant, faulted, duration_s, VoltagePromise::kNotJudged);
     std::vector<double> angles_deg = unwrap_rotor_angles(trace);
     const auto add_figure = [&](std::string_view name, std::string_view words, double value,
@@ -375,7 +389,7 @@ void test_ride_through(ProcedureContext& context, Experiment& experiment) {
                           .maximum = maximum,
                           .label = fmt::format("{}: {}", label, words)});
     };
-    add_figure("bus_voltage_pu", "lowest bus voltage (pu)", measure_dip_pu(faulted, trace), {});
+    if (!is_whole_curve) add_figure("bus_voltage_pu", "lowest bus voltage (pu)", measure_dip_pu(faulted, trace), {});
     add_figure("rotor_angle_deg", "largest rotor angle (degrees)",
                std::abs(std::ranges::max(angles_deg, {}, [](double angle_deg) { return std::abs(angle_deg); })),
                kMaxAngleDeg);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "commission/experiment.h"
@@ -31,6 +32,8 @@ struct ProcedureRun {
   std::vector<std::string_view> promise_names;
   /// The verdict in the run's own report, which always judges the voltage promise.
   Verdict report_verdict = Verdict::kPass;
+  /// The first trip, pole slip, overspeed, oscillation and limit, by clause.
+  std::map<std::string, std::string> machine_findings;
 };
 
 enum class ProcedureVerdict : std::uint8_t {

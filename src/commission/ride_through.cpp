@@ -14,6 +14,35 @@ constexpr double kMaxStepPu = 0.05;
 constexpr double kDipTolerancePu = 0.002;
 constexpr double kMinReactancePu = 1e-6;
 constexpr double kMaxReactancePu = 100;
+/// The bus voltage during a fault follows the rotor's swing, so a level needs a new reactance after this time.
+constexpr TimeNs kSliceNs = 100 * kMillisecond;
+/// A longer curve has longer slices.
+constexpr int kMaxSliceCount = 20;
+
+/// Returns the experiment with a three-phase fault that lowers the bus to `level_pu` at its lowest in `interval`.
+Experiment add_fault(Experiment experiment, TimeInterval interval, double level_pu,
+                     const std::filesystem::path& run_directory) {
+  constexpr int kMaxTrialCount = 24;
+  Event& fault = experiment.scenario.events.emplace_back(Event{.type = EventType::kGridFault,
+                                                               .start_ns = interval.start_ns,
+                                                               .duration_ns = interval.get_duration_ns(),
+                                                               .reactance_pu = kMinReactancePu});
+  if (level_pu < kDipTolerancePu) return experiment;
+  // The voltage jumps where the rotor begins to slip, so this bisects. It ends on the severe side of such a jump.
+  double severe_pu = kMinReactancePu;
+  double mild_pu = kMaxReactancePu;
+  for (int trial = 0; trial < kMaxTrialCount; ++trial) {
+    fault.reactance_pu = std::sqrt(severe_pu * mild_pu);
+    const double voltage_pu =
+        measure_dip_pu(experiment, run_experiment(experiment, to_seconds(interval.end_ns), run_directory));
+    // An earlier fault has tripped the unit.
+    if (voltage_pu == HUGE_VAL) return experiment;
+    (voltage_pu > level_pu ? mild_pu : severe_pu) = fault.reactance_pu;
+    if (voltage_pu <= level_pu && voltage_pu > level_pu - kDipTolerancePu) break;
+  }
+  fault.reactance_pu = severe_pu;
+  return experiment;
+}
 
 }  // namespace
 
@@ -56,32 +85,38 @@ double compute_bus_voltage_pu(const MachineObservation& row, double transformer_
 
 Experiment add_dip(Experiment experiment, double start_s, const RideThroughPoint& dip,
                    const std::filesystem::path& run_directory) {
-  constexpr int kMaxTrialCount = 24;
-  Event& fault = experiment.scenario.events.emplace_back(Event{.type = EventType::kGridFault,
-                                                               .start_ns = from_ms(1e3 * start_s),
-                                                               .duration_ns = from_ms(dip.time_ms),
-                                                               .reactance_pu = kMinReactancePu});
-  if (dip.voltage_pu < kDipTolerancePu) return experiment;
-  // The voltage jumps where the rotor begins to slip, so this bisects. It ends on the severe side of such a jump.
-  double severe_pu = kMinReactancePu;
-  double mild_pu = kMaxReactancePu;
-  for (int trial = 0; trial < kMaxTrialCount; ++trial) {
-    fault.reactance_pu = std::sqrt(severe_pu * mild_pu);
-    const double voltage_pu =
-        measure_dip_pu(experiment, run_experiment(experiment, start_s + dip.time_ms / 1e3, run_directory));
-    (voltage_pu > dip.voltage_pu ? mild_pu : severe_pu) = fault.reactance_pu;
-    if (voltage_pu <= dip.voltage_pu && voltage_pu > dip.voltage_pu - kDipTolerancePu) break;
+  return add_fault(std::move(experiment), {from_ms(1e3 * start_s), from_ms(1e3 * start_s) + from_ms(dip.time_ms)},
+                   dip.voltage_pu, run_directory);
+}
+
+Experiment add_consecutive_dips(Experiment experiment, double start_s, std::span<const RideThroughPoint> dips,
+                                const std::filesystem::path& run_directory) {
+  const TimeNs start_ns = from_ms(1e3 * start_s);
+  const TimeNs cycle_ns = from_us(experiment.scenario.plant.timing.cycle_us);
+  const TimeNs max_slice_ns = std::max(kSliceNs, from_ms(dips.back().time_ms) / kMaxSliceCount);
+  TimeNs time_ns = start_ns;
+  for (const RideThroughPoint& dip : dips) {
+    const TimeNs end_ns = start_ns + from_ms(dip.time_ms);
+    while (time_ns < end_ns) {
+      // A fault needs a row that shows its voltage.
+      const TimeNs slice_ns = std::max((end_ns - time_ns) / ceil_div(end_ns - time_ns, max_slice_ns), cycle_ns);
+      experiment = add_fault(std::move(experiment), {time_ns, time_ns + slice_ns}, dip.voltage_pu, run_directory);
+      time_ns += slice_ns;
+    }
   }
-  fault.reactance_pu = severe_pu;
   return experiment;
 }
 
 double measure_dip_pu(const Experiment& experiment, const Trace& trace) {
   const Event& fault = experiment.scenario.events.back();
-  const auto end_index =
-      static_cast<std::size_t>(std::ceil(to_seconds(fault.start_ns + fault.duration_ns) / trace.interval_s));
+  const auto find_index = [&](TimeNs time_ns) {
+    return std::min<std::size_t>(ceil_div(time_ns, from_us(experiment.scenario.plant.timing.cycle_us)),
+                                 trace.rows.size());
+  };
   double voltage_pu = HUGE_VAL;
-  for (const MachineObservation& row : std::span(trace.rows).first(std::min(end_index, trace.rows.size()))) {
+  for (const MachineObservation& row : std::span(trace.rows)
+                                           .first(find_index(fault.start_ns + fault.duration_ns))
+                                           .subspan(find_index(fault.start_ns))) {
     if (row.breaker_closed == 0) break;
     voltage_pu = std::min(
         voltage_pu, compute_bus_voltage_pu(row, experiment.scenario.plant.units.front().generator.transformer_x_pu));

@@ -21,7 +21,13 @@ namespace peerex {
 [[nodiscard]] Experiment add_dip(Experiment experiment, double start_s, const RideThroughPoint& dip,
                                  const std::filesystem::path& run_directory);
 
-/// Returns the lowest bus voltage while that fault lasts and the unit is connected.
+/// Returns the experiment with faults that take the bus through the levels of `dips` one after the other, without a
+/// recovery between them. Each level ends at its time_ms after `start_s`.
+[[nodiscard]] Experiment add_consecutive_dips(Experiment experiment, double start_s,
+                                              std::span<const RideThroughPoint> dips,
+                                              const std::filesystem::path& run_directory);
+
+/// Returns the lowest bus voltage while the last fault lasts and the unit is connected.
 [[nodiscard]] double measure_dip_pu(const Experiment& experiment, const Trace& trace);
 
 /// Returns the rotor's angle against the source in degrees, without wrapping.

@@ -117,3 +117,11 @@ def test_replay_has_no_link_glob_of_the_replaced_topology():
     replay_path = min(Path("out").rglob("replay.toml"))
     expected_digest = json.loads(replay_path.with_name("report.json").read_text())["digest"]
     assert expected_digest in run_peerex("run", replay_path, "--runtime", "inprocess", "--output", "replay").stdout
+
+
+def test_trip_is_named_as_the_cause_of_a_failure():
+    scenario = write_scenario("""
+        plant.unit_count = 1
+        generator = { overvoltage_trip_pu = 1.08, overvoltage_delay_s = 0.05 }""")
+    result = run_peerex("commission", scenario, "--procedure", "load_rejection", "--output", "out", expected_status=1)
+    assert "tripped by the overvoltage protection at" in result.stdout

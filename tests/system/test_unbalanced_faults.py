@@ -80,6 +80,19 @@ def test_ride_through_passes_only_a_curve_within_the_critical_clearing_time(time
     assert (figures["dip_1_rotor_angle_deg"]["value"] > 180) == bool(expected_status)
 
 
+def test_ride_through_fails_a_unit_that_slips_only_without_a_recovery_between_the_levels():
+    scenario = write_scenario(UNIT + """
+        recorder = { pre_trigger_ms = 20, post_trigger_ms = 50 }
+        generator = { parameter_spread = 0, h = 3.6, active_power_pu = 0.9 }
+        grid.lines = [{ r_pu = 0.002, x_pu = 0.04 }, { r_pu = 0.002, x_pu = 0.04 }]
+        grid.ride_through = [{ time_ms = 250, voltage_pu = 0.05 }, { time_ms = 250, voltage_pu = 0.7 },
+                             { time_ms = 700, voltage_pu = 0.7 }]""")
+    run_peerex("commission", scenario, "--procedure", "ride_through", "--output", "out", expected_status=1)
+    figures = json.loads(Path("out/commission.json").read_text())["procedures"]["ride_through"]["figures"]
+    angles_deg = {name: figures[f"{name}_rotor_angle_deg"]["value"] for name in ("dip_1", "dip_2", "curve")}
+    assert max(angles_deg["dip_1"], angles_deg["dip_2"]) < 180 < angles_deg["curve"]
+
+
 def test_ride_through_needs_a_rising_curve():
     command = ("commission", write_scenario(UNIT), "--procedure", "ride_through", "--output", "out")
     assert "requires a curve in grid.ride_through" in run_peerex(*command, expected_status=2).stderr
