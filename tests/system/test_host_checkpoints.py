@@ -52,6 +52,24 @@ def test_spare_host_continues_a_lost_station_from_its_checkpoint():
     assert_run_is_undisturbed("upper", "spare")
 
 
+@pytest.mark.parametrize("first_mib, second_mib", [(1, 2048), (2048, 1)])
+def test_breach_is_kept_when_the_run_continues_with_another_history_limit(first_mib, second_mib):
+    write_scenario("""
+        duration_ms = 200000
+        plant = { unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2 }
+        event = [{ at_ms = 2000, type = "crash", target = "u01.c*", duration_ms = 100 }]""")
+    options = ("--runtime", "inprocess", "--history-mib")
+    with start_proxy({"upper": "stations = [1]", "spare": ""}) as proxy:
+        with proxy.start_hosts(*options, first_mib, "--speed", 10, settings=LONG_TIMEOUT) as hosts:
+            wait_for_copy("upper", "s1", 50_000)
+            for host in hosts.values():
+                kill_host(host)
+        with proxy.start_hosts(*options, second_mib, settings=LONG_TIMEOUT) as hosts:
+            wait_for_exit(hosts["upper"], 1)
+    assert read_restored_time_ms("upper") >= 50_000
+    assert read_report("upper")["verdict"] == "outside"
+
+
 def test_stations_continue_from_different_checkpoints_after_all_hosts_are_killed():
     write_scenario(LONG_SCENARIO)
     with start_proxy(SHARES) as proxy:

@@ -63,10 +63,11 @@ double estimate_history_bytes_per_s(const PlantConfig& plant) {
   return kBytesPerNodeCycle * plant.layout.get_node_count() / to_seconds(from_us(plant.timing.cycle_us));
 }
 
-std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options) {
+std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options, bool has_findings) {
   const auto limit_bytes = static_cast<double>(options.history.retention_bytes);
   // Faults add rows.
-  if (limit_bytes == 0 || 1.25 * estimate_whole_history_bytes(scenario) < limit_bytes) return std::nullopt;
+  if (!has_findings && (limit_bytes == 0 || 1.25 * estimate_whole_history_bytes(scenario) < limit_bytes))
+    return std::nullopt;
   const double bytes_per_s = estimate_history_bytes_per_s(scenario.plant);
   const double segment_s = std::min(limit_bytes / kSegmentsPerRetention, kMaxSegmentBytes) / bytes_per_s;
   // The other half of the limit is for the segments around breaches and events.

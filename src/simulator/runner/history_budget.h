@@ -15,8 +15,10 @@ struct CheckSchedule {
   TimeNs check_interval_ns = 0;
 };
 
-/// Returns nullopt if the run keeps its whole history: options.history.retention_bytes is 0 or suffices.
-[[nodiscard]] std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options);
+/// Returns nullopt if the run keeps its whole history: options.history.retention_bytes is 0 or suffices. With
+/// `has_findings`, the run continues one that was checked as it went, and so gets a schedule whatever its limit.
+[[nodiscard]] std::optional<CheckSchedule> plan_checks(const Scenario& scenario, const RunOptions& options,
+                                                       bool has_findings = false);
 
 /// Returns the bytes that the checkpoints of each station may take. Throws InputError if the disk of the output
 /// directory, which need not exist, cannot hold the run.

@@ -26,14 +26,17 @@ RunPersistence::RunPersistence(const Scenario& scenario, const RunOptions& optio
       options_(options),
       start_(start),
       // The caller checks a recoverable history itself.
-      schedule_(options.replay || options.history.is_recoverable ? std::nullopt : plan_checks(scenario, options)),
+      schedule_(options.replay || options.history.is_recoverable
+                    ? std::nullopt
+                    : plan_checks(scenario, options, start != nullptr && start->checker)),
       history_(options.output_directory, scenario.plant.layout,
                make_history_options(options, schedule_.has_value(), start)) {
   if (options.replay) history_.limit_deletion(options.replay->window.start_ns - kReplayMarginNs);
   if (schedule_) {
     history_.limit_deletion(0);
     checker_.emplace(scenario.plant, options, schedule_);
-    if (start != nullptr) checker_->set_state(start->checker.value());
+    // A checkpoint without findings has the whole history, which the first check then covers.
+    if (start != nullptr && start->checker) checker_->set_state(*start->checker);
   }
   if (!options.checkpoints.inputs.empty())
     checkpoints_.emplace(options, network_monitor, checker_ ? &*checker_ : nullptr, start);

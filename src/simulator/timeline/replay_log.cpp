@@ -89,9 +89,10 @@ std::string ReplayLog::format_logged_event(Event event) const {
 
 ReplayLog::AppendedEvent ReplayLog::append_text(EventFile& file, const Event& event) const {
   file.writer.append_text(format_logged_event(event));
-  const AppendedEvent appended{file.writer.get_text().size() - file.scenario_size,
-                               event.start_ns + from_us(event.delay_us),
-                               has_duration(event.type) ? event.duration_ns : 0};
+  AppendedEvent appended{file.writer.get_text().size() - file.scenario_size, event.start_ns + from_us(event.delay_us),
+                         has_duration(event.type) ? event.duration_ns : 0};
+  if (event.type == EventType::kGrandmasterLoss)
+    std::tie(appended.drift_ppm, appended.slew_ppm) = std::tie(event.drift_ppm, event.slew_ppm);
   if (has_duration(event.type)) file.writer.append_text(format_duration_line(event.duration_ns) + '\n');
   return appended;
 }
@@ -144,9 +145,34 @@ void ReplayLog::set_durations(const std::map<std::uint32_t, TimeNs>& durations_n
   write_changes();
 }
 
+double ReplayLog::compute_max_holdover_ns() const {
+  // A loss that begins before the clocks are back continues the holdover, and adds to their error.
+  double total_duration_ns = 0;
+  double total_error = 0;
+  double min_slew_ppm = HUGE_VAL;
+  const auto add_loss = [&](const auto& loss) {
+    total_duration_ns += static_cast<double>(loss.duration_ns);
+    total_error += static_cast<double>(loss.duration_ns) * std::abs(loss.drift_ppm);
+    min_slew_ppm = std::min(min_slew_ppm, loss.slew_ppm);
+  };
+  for (const Event& event : scenario_.events) {
+    if (event.type == EventType::kGrandmasterLoss) add_loss(event);
+  }
+  for (const EventFile& file : std::views::values(files_)) {
+    for (const AppendedEvent& event : file.events) {
+      if (event.slew_ppm > 0) add_loss(event);
+    }
+  }
+  return total_duration_ns + total_error / min_slew_ppm;
+}
+
 void ReplayLog::remove_ended_logs(TimeNs time_ns, HistoryWriter& history) {
-  const auto has_ended = [time_ns](const AppendedEvent& event) {
-    return event.duration_ns < time_ns - event.delayed_start_ns;
+  std::optional<double> holdover_ns;
+  const auto has_ended = [&](const AppendedEvent& event) {
+    const TimeNs elapsed_ns = time_ns - event.delayed_start_ns;
+    if (event.duration_ns >= elapsed_ns || event.slew_ppm == 0) return event.duration_ns < elapsed_ns;
+    if (!holdover_ns) holdover_ns = compute_max_holdover_ns();
+    return static_cast<double>(elapsed_ns - event.duration_ns) > *holdover_ns;
   };
   std::vector<std::uint32_t> first_indices;
   for (const auto& [first_index, file] : files_) {

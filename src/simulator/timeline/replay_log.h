@@ -56,7 +56,13 @@ class ReplayLog {
     /// Its effect ends its duration after this time.
     TimeNs delayed_start_ns;
     TimeNs duration_ns;
+    /// Of a grandmaster_loss, and otherwise 0.
+    double drift_ppm = 0;
+    double slew_ppm = 0;
   };
+  /// Returns an upper bound of the time from the end of any known grandmaster_loss until the clocks are back.
+  [[nodiscard]] double compute_max_holdover_ns() const;
+
   struct EventFile {
     EventFileWriter writer;
     /// The size of the scenario's text, and the number of its events; 0 in an event log.

@@ -6,6 +6,7 @@
 #include "config/text_input.h"
 #include "core/error.h"
 #include "core/temporary_directory.h"
+#include "history/writer.h"
 
 namespace peerex {
 namespace {
@@ -44,6 +45,27 @@ TEST(ReplayLog, LoadsWhenItIsLargerThanOtherInputFiles) {
 TEST(ReplayLog, RefusesAScenarioWhoseReplayWouldNotLoad) {
   EXPECT_THAT([] { load_replay(make_crash_scenario(kMaxScenarioBytes / kCauseBytes)); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("bytes in replay.toml; the limit is 127 MiB")));
+}
+
+TEST(ReplayLog, KeepsALossOfTheTimeSourceUntilTheClocksAreBack) {
+  const TemporaryDirectory directory;
+  const Scenario scenario = parse_scenario("duration_ms = inf\nplant.unit_count = 1");
+  ReplayLog log(directory.get_path(), scenario, true);
+  HistoryWriter history(directory.get_path(), scenario.plant.layout, {.is_recoverable = true});
+  log.enable_rotation(1);
+  const Event crash{.type = EventType::kCrash, .start_ns = kSecond, .duration_ns = kMillisecond};
+  log.append_event(crash);
+  // The clocks need up to 80 s to slew back.
+  log.append_event({.type = EventType::kGrandmasterLoss,
+                    .start_ns = kSecond,
+                    .duration_ns = 2 * kSecond,
+                    .drift_ppm = 200,
+                    .slew_ppm = 5});
+  log.append_event(crash);
+  log.remove_ended_logs(82 * kSecond, history);
+  EXPECT_EQ(log.copy_texts().size(), 3);
+  log.remove_ended_logs(90 * kSecond, history);
+  EXPECT_EQ(log.copy_texts().size(), 2);
 }
 
 TEST(ReplayLog, LogsAnEventAfterTheEndAtTheEnd) {
