@@ -11,6 +11,7 @@
 #include "checker/limits.h"
 #include "checker/metric_table.h"
 #include "checker/promise_log.h"
+#include "checker/records/stored_copies.h"
 #include "checker/voltage/machine_trace.h"
 
 // A window begins with a lead-in, which the earlier result has judged already. The checker judges the window twice, up
@@ -31,13 +32,16 @@ constexpr TimeNs kRowMarginNs = 500 * kMillisecond;
 constexpr std::size_t kMaxListSize = 10'000;
 /// The capacity of an archive.
 constexpr std::size_t kMaxRecordLocationCount = 1 << 18;
-/// Its evidence is a file, which can be damaged after an earlier check.
-constexpr std::string_view kRecordFileClause = "false_complete";
 
 template <typename Element>
 void keep_newest(std::vector<Element>& elements, std::size_t max_size = kMaxListSize) {
   if (elements.size() > max_size) elements.erase(elements.begin(), elements.end() - max_size);
 }
+
+/// A trigger cycle and a sensor.
+using OutcomeKey = std::pair<Cycle, NodeId>;
+
+OutcomeKey get_outcome_key(const RecordOutcome& record) { return {record.trigger_cycle, record.sensor}; }
 
 bool is_machine_failure(const Violation& violation) {
   return violation.clause == kLostSynchronismClause || violation.clause == kOverspeedClause ||
@@ -110,7 +114,8 @@ class PromiseMerger {
       Violation& known = total_.violations[index];
       const bool is_same_file = violation.clause != kRecordFileClause || known.message == violation.message;
       if (known.end_ns < violation.start_ns || known.start_ns > violation.end_ns || !is_same_file) continue;
-      if (violation.end_ns > known.end_ns && is_machine_failure(violation)) update_message(known, violation);
+      if (violation.end_ns > known.end_ns && is_machine_failure(violation) && violation.clause != kTrippedClause)
+        update_message(known, violation);
       known.end_ns = std::max(known.end_ns, violation.end_ns);
       known.breach_count += new_count;
       return;
@@ -178,6 +183,24 @@ void merge_unit(UnitAssessment& total, const UnitAssessment& lead_in, const Unit
   if (has_explained_failure) total.recovery = std::max(total.recovery, Recovery::kNotJudged);
 }
 
+/// Returns whether the record was reported lost for a reason after which it can still complete.
+bool is_provisional_loss(const RecordOutcome& record) {
+  return record.stage == RecordStage::kLost && (record.reason == get_name(RecordLossReason::kNotArchived) ||
+                                                record.reason == get_name(RecordLossReason::kSourceUnreachable));
+}
+
+bool can_complete(const RecordOutcome& record) {
+  return record.stage == RecordStage::kTriggered || is_provisional_loss(record);
+}
+
+/// Keeps the newest records, and the older ones that a later report can still move to another count.
+void trim_records(std::vector<RecordOutcome>& records) {
+  if (records.size() <= kMaxListSize) return;
+  const auto newest = records.end() - kMaxListSize;
+  records.erase(std::remove_if(records.begin(), newest, std::not_fn(can_complete)), newest);
+  keep_newest(records, kMaxRecordLocationCount);
+}
+
 void merge_lists(CheckResult& total, const CheckResult& current) {
   const TimeNs new_from_ns = total.duration_ns;
   total.joint_control = current.joint_control;
@@ -204,10 +227,9 @@ void merge_lists(CheckResult& total, const CheckResult& current) {
   for (auto& [key, record] : records) total.records.push_back(std::move(record));
   keep_newest(total.excursions);
   keep_newest(total.rejoins);
-  keep_newest(total.records);
 }
 
-/// A record that was pending for longer than the longest lead-in can no longer be judged.
+/// Of a record that was pending for longer than the longest lead-in, only the completion can still be judged.
 void add_unjudged_records(CheckResult& total) {
   for (std::size_t unit = 0; unit <= total.units.size(); ++unit) {
     Assessment& assessment = unit < total.units.size() ? static_cast<Assessment&>(total.units[unit]) : total;
@@ -220,12 +242,6 @@ void add_unjudged_records(CheckResult& total) {
   }
 }
 
-/// Returns whether the record was reported lost for a reason after which it can still complete.
-bool is_provisional_loss(const RecordOutcome& record) {
-  return record.stage == RecordStage::kLost && (record.reason == get_name(RecordLossReason::kNotArchived) ||
-                                                record.reason == get_name(RecordLossReason::kSourceUnreachable));
-}
-
 /// Moves `record_count` records from records_complete to records_lost, or back if it is negative.
 void add_lost_count(CheckResult& total, UnitId unit, int record_count) {
   for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
@@ -234,14 +250,18 @@ void add_lost_count(CheckResult& total, UnitId unit, int record_count) {
   }
 }
 
+void set_complete(RecordOutcome& record, const ArchiveReport& report) {
+  record.stage = RecordStage::kComplete;
+  record.reason.clear();
+  record.end_ns = report.time_ns;
+  record.sample_count = report.row.sample_count;
+}
+
 /// Applies an archive's report to a record that was lost before it.
 void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, const ArchiveReport& report) {
   const RecordObservation& row = report.row;
   if (row.stage == RecordStage::kComplete) {
-    record.stage = RecordStage::kComplete;
-    record.reason.clear();
-    record.end_ns = report.time_ns;
-    record.sample_count = row.sample_count;
+    set_complete(record, report);
     add_lost_count(total, unit, -1);
   } else if (row.reason == RecordLossReason::kSuperseded ? record.reason == get_name(RecordLossReason::kNotArchived)
                                                          : is_provisional_loss(record)) {
@@ -250,13 +270,9 @@ void update_lost_record(CheckResult& total, UnitId unit, RecordOutcome& record, 
   }
 }
 
-/// A trigger cycle and a sensor.
-using OutcomeKey = std::pair<Cycle, NodeId>;
-
 RecordOutcome* find_outcome(CheckResult& total, const OutcomeKey& key) {
-  const auto get_key = [](const RecordOutcome& record) { return std::pair(record.trigger_cycle, record.sensor); };
-  const auto record = std::ranges::lower_bound(total.records, key, {}, get_key);
-  return record != total.records.end() && get_key(*record) == key ? &*record : nullptr;
+  const auto record = std::ranges::lower_bound(total.records, key, {}, get_outcome_key);
+  return record != total.records.end() && get_outcome_key(*record) == key ? &*record : nullptr;
 }
 
 /// Returns the outcomes that the archives synced in `window`, in time order.
@@ -273,12 +289,21 @@ std::vector<ArchiveReport> read_archive_outcomes(const StoredRun& run, TimeInter
   return reports;
 }
 
-/// Corrects each lost record that an archive has reported after its samples left the window.
+/// Corrects each lost or pending record that an archive has reported after its samples left the window.
 void add_late_outcomes(CheckResult& total, const Layout& layout, std::span<const ArchiveReport> reports) {
   for (const ArchiveReport& report : reports) {
     RecordOutcome* const record = find_outcome(total, {report.row.trigger_cycle, report.row.sensor});
-    if (record != nullptr && record->stage == RecordStage::kLost && report.time_ns > record->end_ns)
-      update_lost_record(total, layout.get_unit(record->sensor), *record, report);
+    if (record == nullptr) continue;
+    const UnitId unit = layout.get_unit(record->sensor);
+    if (record->stage == RecordStage::kLost && report.time_ns > record->end_ns) {
+      update_lost_record(total, unit, *record, report);
+    } else if (record->stage == RecordStage::kTriggered && report.row.stage == RecordStage::kComplete) {
+      set_complete(*record, report);
+      for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
+        --metrics->records_pending;
+        ++metrics->records_complete;
+      }
+    }
   }
 }
 
@@ -286,6 +311,7 @@ struct RecordCopies {
   std::uint32_t archive_mask = 0;
   /// Whether an archive had the record at the end of the previous check.
   bool was_complete = false;
+  bool has_wiped_copy = false;
   TimeNs last_report_ns = 0;
   /// 0 if was_complete.
   TimeNs first_report_ns = 0;
@@ -307,15 +333,14 @@ void erase_expired_records(std::map<OutcomeKey, RecordCopies>& records, int rete
   }
 }
 
-/// Stores the record locations at the end of the run's selected window in `current`. Returns the records that no longer
-/// have a copy, and whose samples precede that window.
-std::map<OutcomeKey, RecordCopies> update_record_locations(const CheckResult& earlier, CheckResult& current,
-                                                           const StoredRun& run,
-                                                           std::span<const ArchiveReport> reports) {
+/// Returns the records that have been complete and have not expired, at the end of the run's selected window.
+std::map<OutcomeKey, RecordCopies> find_record_copies(const CheckResult& earlier, const StoredRun& run,
+                                                      std::span<const ArchiveReport> reports) {
   const FaultTimeline faults(run);
   const auto get_archive_bit = [&](NodeId archive) { return 1U << run.get_layout().get_role_index(archive); };
   const auto add_copy = [&](RecordCopies& copies, NodeId archive, TimeNs wipe_ns) {
     if (wipe_ns == kNever) copies.archive_mask |= get_archive_bit(archive);
+    copies.has_wiped_copy |= wipe_ns != kNever;
     copies.wipe_ns = std::max(copies.wipe_ns, wipe_ns);
   };
   std::map<OutcomeKey, RecordCopies> records;
@@ -338,23 +363,41 @@ std::map<OutcomeKey, RecordCopies> update_record_locations(const CheckResult& ea
     copies.last_report_ns = report.time_ns;
   }
   erase_expired_records(records, run.get_plant().recorder.retention_count);
-  if (current.carried) {
-    auto carried = std::make_shared<CarriedEvidence>(*current.carried);
-    for (const auto& [key, copies] : records) {
-      if (copies.archive_mask != 0)
-        carried->record_locations.push_back({key.first, key.second, 0, copies.archive_mask});
-    }
-    keep_newest(carried->record_locations, kMaxRecordLocationCount);
-    current.carried = std::move(carried);
-  }
-  std::erase_if(records, [](const auto& record) { return record.second.archive_mask != 0; });
-  for (const RecordOutcome& record : current.records) records.erase({record.trigger_cycle, record.sensor});
   return records;
+}
+
+std::vector<CarriedEvidence::RecordLocation> list_locations(const std::map<OutcomeKey, RecordCopies>& records) {
+  std::vector<CarriedEvidence::RecordLocation> locations;
+  for (const auto& [key, copies] : records) {
+    if (copies.archive_mask != 0) locations.push_back({key.first, key.second, 0, copies.archive_mask});
+  }
+  keep_newest(locations, kMaxRecordLocationCount);
+  return locations;
+}
+
+/// Adds the locations and the file checksums of `records` to current.carried.
+void carry_record_locations(const CheckResult& earlier, const std::map<OutcomeKey, RecordCopies>& records,
+                            const StoredRun& run, int job_count, CheckResult& current) {
+  std::vector<RecordOutcome> verified = current.records;
+  std::ranges::sort(verified, {}, get_outcome_key);
+  std::vector<CarriedEvidence::FileChecksum> known;
+  if (earlier.carried) known = earlier.carried->file_checksums;
+  // The previous check read the files later than its rows, so it can have read one that a wipe had just replaced.
+  std::erase_if(known, [&](const CarriedEvidence::FileChecksum& checksum) {
+    const auto record = records.find({checksum.trigger_cycle, checksum.sensor});
+    return record != records.end() && record->second.has_wiped_copy &&
+           std::ranges::binary_search(verified, record->first, {}, get_outcome_key);
+  });
+  auto carried = std::make_shared<CarriedEvidence>(*current.carried);
+  carried->record_locations = list_locations(records);
+  carried->file_checksums = update_file_checksums(run, carried->record_locations, known, verified, job_count);
+  current.carried = std::move(carried);
 }
 
 void add_wiped_records(CheckResult& total, const Layout& layout, const std::map<OutcomeKey, RecordCopies>& records) {
   for (const auto& [key, copies] : records) {
     RecordOutcome* const record = find_outcome(total, key);
+    if (copies.archive_mask != 0) continue;
     if (record != nullptr ? record->stage != RecordStage::kComplete : !copies.was_complete) continue;
     add_lost_count(total, layout.get_unit(key.second), 1);
     if (record == nullptr) continue;
@@ -374,11 +417,11 @@ TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& p
   const TimeNs pre_trigger_ns = plant.recorder.pre_trigger_ms * kMillisecond;
   TimeNs start_ns = earlier.duration_ns - std::max(kLeadInNs, pre_trigger_ns + kTriggerDelayNs);
   for (const RecordOutcome& record : earlier.records) {
-    if ((record.stage == RecordStage::kTriggered || is_provisional_loss(record)) &&
-        record.trigger_ns >= earlier.duration_ns - kMaxLeadInNs)
+    if (can_complete(record) && record.trigger_ns >= earlier.duration_ns - kMaxLeadInNs)
       start_ns = std::min(start_ns, record.trigger_ns - pre_trigger_ns);
   }
-  return std::max<TimeNs>(start_ns, 0);
+  // Every check takes its means over the same intervals.
+  return std::max<TimeNs>(start_ns, 0) / kWidthIntervalNs * kWidthIntervalNs;
 }
 
 TimeNs get_first_row_time_ns(TimeNs window_start_ns) { return std::max<TimeNs>(window_start_ns - kRowMarginNs, 0); }
@@ -388,12 +431,15 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   if (earlier.verdict == Verdict::kNoVerdict) return earlier;
   const auto check_until = [&](TimeNs end_ns) {
     run.select_window({window.start_ns, end_ns});
-    return check_stored_run(run, job_count, earlier.carried.get(), stability_results);
+    return check_stored_run(run, job_count, window.start_ns > 0 ? earlier.carried.get() : nullptr, stability_results);
   };
   CheckResult current = check_until(window.end_ns);
   const std::vector<ArchiveReport> reports = read_archive_outcomes(run, window);
-  const auto wiped_records = update_record_locations(earlier, current, run, reports);
+  std::map<OutcomeKey, RecordCopies> records = find_record_copies(earlier, run, reports);
+  if (current.carried) carry_record_locations(earlier, records, run, job_count, current);
   if (window.start_ns == 0) return current;
+  // Only the records whose samples precede the window remain.
+  for (const RecordOutcome& record : current.records) records.erase(get_outcome_key(record));
   const CheckResult lead_in = check_until(earlier.duration_ns);
 
   CheckResult total = earlier;
@@ -402,7 +448,8 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
     merge_unit(total.units[unit], lead_in.units[unit], current.units[unit], earlier.duration_ns);
   merge_lists(total, current);
   add_late_outcomes(total, run.get_layout(), reports);
-  add_wiped_records(total, run.get_layout(), wiped_records);
+  add_wiped_records(total, run.get_layout(), records);
+  trim_records(total.records);
   add_unjudged_records(total);
   total.carried = current.carried;
   total.plugin_stability_results = current.plugin_stability_results;
@@ -410,6 +457,8 @@ CheckResult extend_result(const CheckResult& earlier, StoredRun& run, TimeInterv
   total.is_stability_untested = current.is_stability_untested;
   total.digest = current.digest;
   total.duration_ns = current.duration_ns;
+  if (!current.carried && earlier.carried)
+    check_stored_copies(run, list_locations(records), earlier.carried->file_checksums, job_count, total);
   total.recovery = std::ranges::max_element(total.units, {}, &UnitAssessment::recovery)->recovery;
   total.recovery_message = current.recovery_message;
   return total;

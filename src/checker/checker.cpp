@@ -4,6 +4,7 @@
 #include "checker/bridges/bridge_checkers.h"
 #include "checker/metric_table.h"
 #include "checker/result_merge.h"
+#include "checker/voltage/carried_trace.h"
 #include "checker/voltage/joint_control.h"
 #include "checker/voltage/open_loop.h"
 #include "checker/voltage/stability.h"
@@ -46,6 +47,7 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
   check_start_up(evidence, assessment.in_service_ns, freshness_log);
   PublishedCommands commands(evidence);
   SetpointCollector setpoints;
+  setpoints.add_earlier_setpoint(evidence);
   struct BridgeCheckers {
     NodeId bridge;
     FreshnessChecker freshness;
@@ -74,6 +76,8 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
     checkers.freshness.finish();
     control_gaps = control_gaps & checkers.freshness.get_unhealthy_misses();
     carried.firings.push_back(checkers.order.get_last_firing());
+    if (const auto misses = checkers.freshness.get_miss_count(); misses.cycle_count > 0)
+      carried.miss_counts.push_back(misses);
   }
   check_control_gaps(evidence, control_gaps, freshness_log);
   return setpoints.list_changes(station.plant.units[evidence.unit]);
@@ -126,10 +130,13 @@ UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances&
   const StationEvidence& station = evidence.station;
   check_setpoint(evidence, assessment);
   check_liveness(evidence, assessment);
-  const VoltageFindings voltage = check_voltage(evidence, disturbances, assessment);
+  const VoltageFindings voltage = check_voltage(evidence, disturbances, joint_control, assessment);
   check_final_feedback(evidence, get_final_cycles(evidence), assessment.get_promise(Promise::kVoltage));
-  joint_control.log_unit(station, evidence.unit, assessment.get_promise(Promise::kVoltage));
+  joint_control.log_unit(evidence.unit, assessment.get_promise(Promise::kVoltage));
   carried.voltage_states.push_back(voltage.final_state);
+  if (station.run.has_later_rows())
+    carry_machine_trace(evidence, disturbances, voltage.final_allowance, joint_control.get_held_state(evidence.unit),
+                        carried);
   UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment), check_records(evidence, assessment)};
   assessment.metrics.discovery_delivery_count =
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
@@ -160,14 +167,20 @@ void merge_unit(const UnitAssessment& unit, const UnitFindings& findings, CheckR
   append_all(result.records, findings.records);
 }
 
-std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station, std::span<const CarriedEvidence> units) {
-  auto total = std::make_shared<CarriedEvidence>(CarriedEvidence{.alarms = station.active_alarms});
+std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station,
+                                               const JointControlFindings& joint_control,
+                                               std::span<const CarriedEvidence> units) {
+  auto total = std::make_shared<CarriedEvidence>(
+      CarriedEvidence{.alarms = station.active_alarms, .joint_states = {joint_control.get_envelope_state()}});
   for (const CarriedEvidence& unit : units) {
     append_all(total->attempts, unit.attempts);
     append_all(total->firings, unit.firings);
+    append_all(total->miss_counts, unit.miss_counts);
     append_all(total->record_copies, unit.record_copies);
     append_all(total->record_checksums, unit.record_checksums);
     append_all(total->voltage_states, unit.voltage_states);
+    append_all(total->trace_states, unit.trace_states);
+    append_all(total->trace_intervals, unit.trace_intervals);
   }
   std::ranges::stable_sort(total->record_checksums, {}, &CarriedEvidence::RecordChecksum::get_key);
   return total;
@@ -221,7 +234,7 @@ CheckResult check_stored_run(const StoredRun& run, int job_count, const CarriedE
   }
   for (std::size_t unit = 0; unit < unit_count; ++unit) merge_unit(result.units[unit], findings[unit], result);
   finish_assessment(result);
-  if (run.has_later_rows()) result.carried = merge_carried(station, next_carried);
+  if (run.has_later_rows()) result.carried = merge_carried(station, joint_control, next_carried);
   return result;
 }
 

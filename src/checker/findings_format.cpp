@@ -17,7 +17,9 @@ constexpr int kFindingsFormatVersion = 1;
 static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEvidence::Attempt) == 80 &&
                   sizeof(CarriedEvidence::LastFiring) == 80 && sizeof(ArchiveReport) == 48 &&
                   sizeof(CarriedEvidence::RecordLocation) == 16 && sizeof(CarriedEvidence::RecordChecksum) == 32 &&
-                  sizeof(VoltageState) == 568,
+                  sizeof(VoltageState) == 568 && sizeof(CarriedEvidence::FileChecksum) == 16 &&
+                  sizeof(TraceState) == 128 && sizeof(TraceInterval) == 32 && sizeof(JointEnvelopeState) == 56 &&
+                  sizeof(CarriedEvidence::MissCount) == 24,
               "kFindingsFormatVersion must change too");
 
 /// Calls visit(name, elements) for each list.
@@ -29,6 +31,11 @@ void visit_lists(auto& carried, auto visit) {
   visit("voltage_states", carried.voltage_states);
   visit("record_checksums", carried.record_checksums);
   visit("record_locations", carried.record_locations);
+  visit("file_checksums", carried.file_checksums);
+  visit("trace_states", carried.trace_states);
+  visit("trace_intervals", carried.trace_intervals);
+  visit("miss_counts", carried.miss_counts);
+  visit("joint_states", carried.joint_states);
 }
 
 }  // namespace
@@ -101,10 +108,8 @@ CheckResult decode_findings(std::string_view bytes) try {
   if (!document.contains("carried")) return result;
   CarriedEvidence carried;
   visit_lists(carried, [&]<typename Element>(const char* name, std::vector<Element>& elements) {
-    constexpr bool kIsOptional = std::is_same_v<Element, VoltageState> ||
-                                 std::is_same_v<Element, CarriedEvidence::RecordChecksum> ||
-                                 std::is_same_v<Element, CarriedEvidence::RecordLocation>;
-    if (kIsOptional && !document.at("carried").contains(name)) return;
+    // Earlier releases stored fewer lists.
+    if (!document.at("carried").contains(name)) return;
     const auto& list = document.at("carried").at(name).get_binary();
     elements.resize(list.size() / sizeof(Element));
     if (!elements.empty()) std::memcpy(elements.data(), list.data(), std::span(elements).size_bytes());

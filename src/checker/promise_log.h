@@ -39,7 +39,12 @@ class PromiseLog {
   PromiseLog(const StationEvidence& station, UnitId unit, PromiseResult& result)
       : station_(station), unit_(unit), result_(result) {}
 
+  /// While muted, the log ignores checks, values and breaches: an earlier check has judged those rows.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  [[nodiscard]] bool is_muted() const { return is_muted_; }
+
   void add_checks(std::int64_t count) {
+    if (is_muted_) return;
     result_.check_count += count;
     if (count > 0) result_.verdict = std::max(result_.verdict, Verdict::kPass);
   }
@@ -47,12 +52,13 @@ class PromiseLog {
   /// Records how close a judged value came to its limit. It changes no verdict.
   template <typename Value>
   void add_value(std::string_view quantity, Value value, Value limit) {
-    result_.add_value({quantity, static_cast<double>(value), static_cast<double>(limit)});
+    if (!is_muted_) result_.add_value({quantity, static_cast<double>(value), static_cast<double>(limit)});
   }
 
   /// Formats the message only if the breach starts a listed violation.
   template <typename... Arguments>
   void add_breach(const Breach& breach, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (is_muted_) return;
     if (Violation* const violation = merge_breach(breach)) {
       violation->message = fmt::format(format, std::forward<Arguments>(arguments)...);
     }
@@ -75,6 +81,7 @@ class PromiseLog {
   const StationEvidence& station_;
   UnitId unit_;
   PromiseResult& result_;
+  bool is_muted_ = false;
   std::map<std::tuple<NodeId, bool, std::string_view>, Series> series_;
 };
 

@@ -9,6 +9,8 @@
 
 namespace peerex {
 
+class JointControlFindings;
+
 struct VoltageFindings {
   std::vector<Excursion> excursions;
   /// At the end of the run, the unit may still be catching up with its twin after the last fault.
@@ -16,11 +18,12 @@ struct VoltageFindings {
   /// A trip, a pole slip or an overspeed was `outside`.
   bool has_explained_failure = false;
   VoltageState final_state;
+  AllowanceState final_allowance;
 };
 
 void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
 VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturbances& disturbances,
-                              UnitAssessment& assessment);
+                              const JointControlFindings& joint_control, UnitAssessment& assessment);
 /// Returns when each limit acted in a healthy controller that was driving, or faults beyond the premise interrupted it:
 /// the limiters in the order of Limiter, then regulator.vrmax and regulator.vrmin.
 [[nodiscard]] std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless);

@@ -58,6 +58,7 @@ inline constexpr std::string_view kUnstableText = "the final operating point is 
 inline constexpr std::string_view kNoEquilibriumText = "the final setpoints and grid have no equilibrium";
 inline constexpr std::string_view kOpenLoopText = "faults beyond the premise can leave the voltage unregulated";
 inline constexpr std::string_view kEventNotStartedText = "an event never started";
+inline constexpr std::string_view kUnmeasuredSwitchingText = "the size of the switching at 0 ms is unknown";
 inline constexpr std::string_view kProbePluginFailedText = "a plug-in failed in the stability test";
 
 /// Something that the end of the run, or of its twin, left to be judged.

@@ -329,6 +329,11 @@ std::vector<std::vector<Generator>> create_cascade_generators(const Scenario& sc
 std::span<const Setpoint> select_station_setpoints(const PlantConfig& plant, int station,
                                                    std::span<const Setpoint> setpoints) {
   if (setpoints.empty()) return {};
+  std::size_t unit_count = 0;
+  for (int index = 0; index < plant.station_count; ++index) unit_count += plant.get_station(index).units.size();
+  if (setpoints.size() != unit_count)
+    throw std::invalid_argument(
+        fmt::format("the cascade has {} units, but {} setpoints", unit_count, setpoints.size()));
   for (int earlier = 0; earlier < station; ++earlier)
     setpoints = setpoints.subspan(plant.get_station(earlier).units.size());
   return setpoints.first(plant.get_station(station).units.size());

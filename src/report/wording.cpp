@@ -87,9 +87,9 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
   return descriptions;
 }
 
-constexpr auto kPermanentCauses =
-    std::to_array<std::string_view>({kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText,
-                                     kProbePluginFailedText, kEventNotStartedText, kOpenLoopText});
+constexpr auto kPermanentCauses = std::to_array<std::string_view>(
+    {kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
+     kEventNotStartedText, kOpenLoopText, kUnmeasuredSwitchingText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 

@@ -27,6 +27,17 @@ TEST(MemoryRun, GivesTheDigestAndTheFindingsOfARunOnFiles) {
   EXPECT_GT(record_count, 0);
 }
 
+TEST(MemoryRun, MeasuresASwitchingAtTimeZeroInEveryStationOfACascade) {
+  const MemoryRun run(parse_scenario(R"(
+    duration_ms = 5000
+    plant = { unit_count = 2, station_count = 3 }
+    recorder = { pre_trigger_ms = 20, post_trigger_ms = 50 }
+    event = [{ at_ms = 0, type = "grid_fault", reactance_pu = 0.5, duration_ms = 60 }])"),
+                      {.job_count = 1});
+  EXPECT_EQ(run.get_result().get_promise(Promise::kVoltage).violation_count, 0);
+  EXPECT_EQ(run.get_result().verdict, Verdict::kPass);
+}
+
 TEST(MemoryRun, SeveralThreadsGiveTheSameDigest) {
   const Scenario scenario =
       generate_schedule(19, 1, std::array<std::string, 2>{"plant.unit_count=9", "duration_ms=900"}).scenario;

@@ -9,7 +9,7 @@ import signal
 from pathlib import Path
 
 from background import read_report, start_peerex, wait_for_exit
-from program import run_peerex, write_scenario
+from program import FIXTURE_DIRECTORY, run_peerex, write_scenario
 
 # One unit writes about 14 MiB in this time. The breach is long before the history that 4 MiB can hold.
 SCENARIO = """
@@ -101,3 +101,26 @@ def test_figures_do_not_depend_on_the_times_of_checkpoints():
         reports.append(json.loads(Path(f"{interval_ms}/report.json").read_text()))
     for key in ("joint_control", "promises", "units"):
         assert reports[0][key] == reports[1][key]
+
+
+def test_findings_of_release_0_4_0_are_extended_and_their_record_files_must_exist():
+    directory = Path("long_run_of_release_0_4_0")
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"{directory}.tar.xz")
+    assert "3 complete, 0 lost, 0 pending" in run_peerex("check", directory).stdout
+    (directory / "nodes/archive1/records/u01_s1_500.dat").unlink()
+    assert "file is missing" in run_peerex("check", directory, expected_status=1).stdout
+
+
+def test_check_verifies_the_files_of_a_record_whose_history_is_deleted():
+    scenario = write_scenario("""
+        duration_ms = 70000
+        plant = {unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2}
+        event = [{at_ms = 5000, type = "trigger_record", target = "u01"}]""")
+    run_peerex("run", scenario, "--output", "run", "--history-mib", 1, *OPTIONS)
+    run_peerex("check", "run")
+    path = min(Path("run/nodes/archive2/records").glob("*.dat"))
+    data = bytearray(path.read_bytes())
+    data[1000] ^= 1
+    path.unlink()
+    path.write_bytes(data)
+    assert "differ from those that an earlier check verified" in run_peerex("check", "run", expected_status=1).stdout

@@ -96,6 +96,10 @@ FreshnessChecker::FreshnessChecker(const UnitEvidence& evidence, NodeId bridge, 
   const TimeInterval window = evidence.station.window;
   next_cycle_ = evidence.find_next_cycle(assessment.in_service_ns + (window.start_ns > 0 ? clock_error_ns_ : 0));
   end_cycle_ = evidence.find_next_cycle(window.end_ns - clock_error_ns_);
+  if (evidence.station.carried == nullptr) return;
+  for (const CarriedEvidence::MissCount& misses : evidence.station.carried->miss_counts) {
+    if (misses.bridge == bridge) earlier_misses_ = misses;
+  }
 }
 
 void FreshnessChecker::add_firing(Cycle cycle, const Firing& firing) {
@@ -113,6 +117,7 @@ void FreshnessChecker::add_missing_rows(Cycle end_cycle) {
 }
 
 void FreshnessChecker::add_cycle(std::string_view miss_reason) {
+  if (next_cycle_ == earlier_misses_.end_cycle) miss_run_ = earlier_misses_.cycle_count;
   const TimeNs time_ns = evidence_.get_cycle_start_ns(next_cycle_++);
   // A fault that starts just after the nominal instant can still precede the firing, by the bridge's clock error.
   const TimeInterval firing_times{time_ns, time_ns + clock_error_ns_ + 1};

@@ -62,9 +62,10 @@ void carry_attempts(const UnitEvidence& evidence, CarriedEvidence& carried) {
     if (attempt.reply.result == SetpointResult::kUnknown) unknown_count += selection.insert(&attempt).second ? 1 : 0;
   }
   for (const RequestAttempt* attempt : selection) {
-    const bool has_result = attempt->sent_ns >= start_ns || (is_kept && attempt == highest);
-    carried.attempts.push_back({attempt->request, has_result ? attempt->reply : ClientReply{}, attempt->sent_ns,
-                                has_result ? attempt->replied_ns : kNever, attempt->gateway});
+    const bool has_result = attempt->is_in_flight() || attempt->sent_ns >= start_ns || (is_kept && attempt == highest);
+    carried.attempts.push_back({attempt->request,
+                                has_result ? attempt->reply : ClientReply{.attempt_id = kWithheldReplyId},
+                                attempt->sent_ns, has_result ? attempt->replied_ns : kNever, attempt->gateway});
   }
 }
 

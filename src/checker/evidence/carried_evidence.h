@@ -5,6 +5,7 @@
 #include "checker/setpoint/request_log.h"
 #include "checker/voltage/oscillation_detector.h"
 #include "checker/voltage/setpoint_envelope.h"
+#include "checker/voltage/trace_state.h"
 
 namespace peerex {
 
@@ -57,6 +58,13 @@ struct CarriedEvidence {
     NodeId bridge = kNoNode;
     Firing firing;
   };
+  /// The cycles that a bridge had missed in a row before `end_cycle`.
+  struct MissCount {
+    Cycle end_cycle = kNoCycle;
+    std::int64_t cycle_count = 0;
+    NodeId bridge = kNoNode;
+    std::array<std::uint8_t, 6> padding{};
+  };
   /// A range of the samples of one record.
   struct RecordChecksum {
     Cycle trigger_cycle = 0;
@@ -73,6 +81,13 @@ struct CarriedEvidence {
     /// Bit n: archive n has reported the record complete, and has not lost its disk since.
     std::uint32_t archive_mask = 0;
   };
+  /// The CRC32C of a record's .cfg and .dat files, when a check verified them against the sensor's samples.
+  struct FileChecksum {
+    Cycle trigger_cycle = 0;
+    NodeId sensor = kNoNode;
+    std::uint16_t padding = 0;
+    std::uint32_t crc32c = 0;
+  };
 
   /// node_dead, bridge_holding and the archives' capacity_exceeded.
   std::vector<ActiveAlarm> alarms;
@@ -88,6 +103,14 @@ struct CarriedEvidence {
   std::vector<RecordChecksum> record_checksums;
   /// Of the run's newest complete records. Empty in the findings of a release that did not store them.
   std::vector<RecordLocation> record_locations;
+  /// Of those records, in the same order. This and the following lists are empty in the findings of release 0.4.0.
+  std::vector<FileChecksum> file_checksums;
+  /// Indexed by UnitId.
+  std::vector<TraceState> trace_states;
+  std::vector<TraceInterval> trace_intervals;
+  std::vector<MissCount> miss_counts;
+  /// One element.
+  std::vector<JointEnvelopeState> joint_states;
 };
 
 /// Returns the record's entries of CarriedEvidence::record_checksums, in the order of its samples.

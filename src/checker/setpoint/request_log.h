@@ -7,6 +7,9 @@
 
 namespace peerex {
 
+/// The ClientReply::attempt_id of a carried attempt that had a reply, which a later check must not rely on.
+inline constexpr std::uint64_t kWithheldReplyId = ~std::uint64_t{0};
+
 /// One attempt of a client to change a setpoint, with the reply that it got.
 struct RequestAttempt {
   ClientRequest request;
@@ -21,6 +24,7 @@ struct RequestAttempt {
   TimeNs queue_start_ns = kNever;
 
   [[nodiscard]] bool has_reply() const { return replied_ns != kNever; }
+  [[nodiscard]] bool is_in_flight() const { return !has_reply() && reply.attempt_id != kWithheldReplyId; }
   [[nodiscard]] bool is_acknowledged() const { return reply.result == SetpointResult::kAcknowledged; }
   [[nodiscard]] bool is_refused() const { return reply.result == SetpointResult::kRefused; }
 };

@@ -261,7 +261,7 @@ void check_final_requests(const UnitEvidence& evidence, PromiseLog& log) {
   constexpr double kRoundingPu = 1e-9;
   const TimeNs earliest_ns = evidence.station.window.end_ns - kInFlightCycleCount * evidence.cycle_ns;
   for (const RequestAttempt& attempt : evidence.station.attempts[evidence.unit]) {
-    if (attempt.has_reply()) continue;
+    if (!attempt.is_in_flight()) continue;
     // A running gateway can take longer, if the disks are slow.
     const NodeFaults& faults = evidence.station.faults.get_node(attempt.gateway);
     const bool is_lost = faults.crashed.overlaps({attempt.sent_ns, kNever}) ||

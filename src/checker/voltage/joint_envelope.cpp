@@ -28,30 +28,32 @@ struct Response {
 /// The part of an error that its causes still explain. It never exceeds the error, so progress is never taken back.
 class Excuse {
  public:
+  /// `state` outlives the object.
+  explicit Excuse(ExcuseState& state) : state_(state) {}
+
   /// Excuses any error in this interval and the next, whose means are partly from before the change.
-  void restart() { restart_count_ = 2; }
+  void restart() { state_.restart_count = 2; }
 
   /// A new target has changed the error by `change_pu`, and the voltage can lag its reference by `lag_pu`.
   void add_change(double change_pu, double lag_pu) {
-    value_pu_ = std::max(value_pu_ + change_pu, 0.0);
-    overshoot_pu_ = std::max(overshoot_pu_, lag_pu);
+    state_.value_pu = std::max(state_.value_pu + change_pu, 0.0);
+    state_.overshoot_pu = std::max(state_.overshoot_pu, lag_pu);
   }
 
   /// Returns the limit of `error_pu` above the band. The excuse takes over what the decaying `transient_pu` causes.
   double update_limit_pu(double error_pu, double transient_pu, const Response& response) {
-    const double decayed_pu = std::max(value_pu_ * compute_interval_decay(kDecayTimeS + response.time_constant_s),
-                                       value_pu_ - kMinRampRatio * response.ramp_pu_s * kIntervalS);
-    const double limit_pu = restart_count_ > 0 ? error_pu : decayed_pu + transient_pu * kIntervalS / kDecayTimeS;
-    restart_count_ = std::max(restart_count_ - 1, 0);
-    value_pu_ = std::min(limit_pu, error_pu);
-    overshoot_pu_ = std::max(overshoot_pu_ * compute_interval_decay(kDecayTimeS), kOvershootRatio * value_pu_);
-    return limit_pu + transient_pu + overshoot_pu_;
+    const double decayed_pu = std::max(state_.value_pu * compute_interval_decay(kDecayTimeS + response.time_constant_s),
+                                       state_.value_pu - kMinRampRatio * response.ramp_pu_s * kIntervalS);
+    const double limit_pu = state_.restart_count > 0 ? error_pu : decayed_pu + transient_pu * kIntervalS / kDecayTimeS;
+    state_.restart_count = std::max<std::int64_t>(state_.restart_count - 1, 0);
+    state_.value_pu = std::min(limit_pu, error_pu);
+    state_.overshoot_pu =
+        std::max(state_.overshoot_pu * compute_interval_decay(kDecayTimeS), kOvershootRatio * state_.value_pu);
+    return limit_pu + transient_pu + state_.overshoot_pu;
   }
 
  private:
-  int restart_count_ = 0;
-  double value_pu_ = 0;
-  double overshoot_pu_ = 0;
+  ExcuseState& state_;
 };
 
 /// Admittances and powers are in pu of the station's rating.
@@ -80,11 +82,13 @@ struct StationSums {
 
 class StationJudge {
  public:
-  StationJudge(const StationEvidence& station, std::span<const std::vector<JointSample>> samples)
+  StationJudge(const StationEvidence& station, std::span<const std::vector<JointSample>> samples,
+               JointEnvelopeState& state)
       : station_(station),
         samples_(samples),
         rating_ratios_(compute_rating_ratios(station.plant)),
-        full_grid_admittance_pu_(sum_admittances_pu(station.plant.grid.lines)) {}
+        full_grid_admittance_pu_(sum_admittances_pu(station.plant.grid.lines)),
+        state_(state) {}
 
   /// Takes consecutive intervals.
   JointInterval judge_interval(std::size_t index, bool is_displaced) {
@@ -111,9 +115,9 @@ class StationJudge {
     if (sums.has_new_free_units || error_pu / response.time_constant_s > kMinRampRatio * response.ramp_pu_s)
       sharing_excuse_.restart();
 
-    injection_pu_ = injection_pu_ * compute_interval_decay(kDecayTimeS) +
-                    sums.injection_change_pu / (grid_pu + sums.connected_admittance_pu);
-    const double disturbance_pu = kBusPerTerminal * (sums.allowance_pu + injection_pu_);
+    state_.injection_pu = state_.injection_pu * compute_interval_decay(kDecayTimeS) +
+                          sums.injection_change_pu / (grid_pu + sums.connected_admittance_pu);
+    const double disturbance_pu = kBusPerTerminal * (sums.allowance_pu + state_.injection_pu);
     // A change of mode does not end the response to a unit's earlier setpoints, so it does not end their excuse.
     const double bus_change_pu = disturbance_pu + sums.pending_injection_pu / (grid_pu + sums.connected_admittance_pu);
     const double transient_pu = is_bus ? bus_change_pu + sums.max_slope_pu * state.spread_pu
@@ -229,22 +233,27 @@ class StationJudge {
   std::vector<double> rating_ratios_;
   double full_grid_admittance_pu_;
   JointInterval last_;
-  /// What is left of the changes of the bus voltage that the units which follow no order have caused.
-  double injection_pu_ = 0;
-  Excuse target_excuse_;
-  Excuse sharing_excuse_;
+  JointEnvelopeState& state_;
+  Excuse target_excuse_{state_.target_excuse};
+  Excuse sharing_excuse_{state_.sharing_excuse};
 };
 
 }  // namespace
 
 std::vector<JointInterval> compute_joint_envelope(const StationEvidence& station,
                                                   std::span<const std::vector<JointSample>> samples,
-                                                  const IntervalSet& displacements) {
-  StationJudge judge(station, samples);
+                                                  const IntervalSet& displacements, JointEnvelopeState& final_state) {
+  JointEnvelopeState state;
+  StationJudge judge(station, samples, state);
   std::vector<JointInterval> intervals;
   intervals.reserve(samples.front().size());
-  for (std::size_t index = 0; index < samples.front().size(); ++index)
-    intervals.push_back(judge.judge_interval(index, displacements.overlaps(get_sample_interval(station, index))));
+  for (std::size_t index = 0; index < samples.front().size(); ++index) {
+    const TimeInterval interval = get_sample_interval(station, index);
+    intervals.push_back(judge.judge_interval(index, displacements.overlaps(interval)));
+    if (is_earlier_sample(station, index) && !station.carried->joint_states.empty())
+      state = station.carried->joint_states.front();
+    if (interval.get_duration_ns() == kWidthIntervalNs) final_state = state;
+  }
   return intervals;
 }
 

@@ -22,9 +22,11 @@ struct JointInterval {
   bool is_displaced = false;
 };
 
-/// `samples` is indexed by UnitId. It uses the plant file and true measurements, and no order.
+/// `samples` is indexed by UnitId. It uses the plant file and true measurements, and no order. `final_state` receives
+/// the state after the last whole interval.
 [[nodiscard]] std::vector<JointInterval> compute_joint_envelope(const StationEvidence& station,
                                                                 std::span<const std::vector<JointSample>> samples,
-                                                                const IntervalSet& displacements);
+                                                                const IntervalSet& displacements,
+                                                                JointEnvelopeState& final_state);
 
 }  // namespace peerex

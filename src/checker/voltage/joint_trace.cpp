@@ -4,6 +4,7 @@
 
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "checker/voltage/carried_trace.h"
 #include "config/unit_ids.h"
 
 namespace peerex {
@@ -15,13 +16,18 @@ constexpr Cycle kOrderLifespanCycleCount = 500;
 
 }  // namespace
 
+bool is_earlier_sample(const StationEvidence& station, std::size_t index) {
+  const TraceState* const earlier = find_trace_state(station, 0);
+  return earlier != nullptr && get_sample_interval(station, index).start_ns + kWidthIntervalNs <= earlier->end_ns;
+}
+
 std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const StationDisturbances& disturbances) {
   const StationEvidence& station = evidence.station;
   const UnitConfig& config = station.plant.units[evidence.unit];
   const MachineTrace& trace = disturbances.traces[evidence.unit];
   const std::vector<IntervalSet> limits = find_limit_times(evidence, {});
   DisturbanceAllowance allowance(station, disturbances, evidence.unit);
-  std::vector<JointSample> samples(station.window.get_duration_ns() / kWidthIntervalNs);
+  std::vector<JointSample> samples(trace.widths_pu.size());
   IntervalSet orders;
   for (const NodeId gateway : get_role_nodes(station.layout, NodeRole::kGateway))
     orders |= (~station.faults.get_node(gateway).stopped).widen(0, kOrderLifespanCycleCount * station.cycle_ns);
@@ -31,18 +37,25 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
   auto change = trace.setpoints.begin();
   for (std::size_t index = 0; index < samples.size(); ++index) {
     JointSample& sample = samples[index];
-    const TimeInterval interval = get_sample_interval(station, index);
+    const TimeInterval own_interval = get_sample_interval(station, index);
+    const TimeInterval interval{std::max(own_interval.end_ns - kWidthIntervalNs, station.window.start_ns),
+                                own_interval.end_ns};
+    if (interval.start_ns < own_interval.start_ns) sample.allowance_pu = samples[index - 1].allowance_pu;
     int row_count = 0;
     visit_rows<MachineObservation>(station.history, evidence.unit, interval, [&](TimeNs time_ns, const auto& row) {
       const double weight = 1.0 / ++row_count;
       const auto add_to_mean = [weight](double& mean, double value) { mean += weight * (value - mean); };
       const auto current_pu = std::complex<double>(row.active_power_pu, -row.reactive_power_pu) / row.voltage_pu;
       const auto bus_pu = row.voltage_pu - std::complex(0.0, config.generator.transformer_x_pu) * current_pu;
-      add_to_mean(sample.voltage_pu, compensate_voltage(row, config.regulator.droop_pu));
+      const double voltage_pu = compensate_voltage(row, config.regulator.droop_pu);
+      add_to_mean(sample.voltage_pu, voltage_pu);
+      add_to_mean(sample.reference_pu,
+                  row.twin_stopped == 0 ? row.reference_pu + voltage_pu - row.voltage_pu : voltage_pu);
       add_to_mean(sample.reactive_power_pu, row.reactive_power_pu);
       add_to_mean(sample.bus_voltage_pu, std::abs(bus_pu));
       add_to_mean(sample.bus_reactive_power_pu, (bus_pu * std::conj(current_pu)).imag());
-      sample.allowance_pu = std::max(sample.allowance_pu, allowance.add_row(time_ns, row));
+      if (own_interval.contains(time_ns))
+        sample.allowance_pu = std::max(sample.allowance_pu, allowance.add_row(time_ns, row));
       sample.is_disconnected |= row.breaker_closed == 0;
     });
     while (change + 1 != trace.setpoints.end() && (change + 1)->time_ns < interval.end_ns) ++change;
@@ -51,10 +64,11 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
     sample.own_width_pu = own_width_pu;
     sample.has_no_order =
         is_joint(sample.setpoint.mode) && !orders.overlaps(interval) && !own_faults.overlaps(interval);
-    sample.is_limited =
-        std::ranges::any_of(limits, [&](const IntervalSet& times) { return times.overlaps(interval); }) ||
-        sample.voltage_pu < config.regulator.setpoint_min_pu + kRangeMarginPu ||
-        sample.voltage_pu > config.regulator.setpoint_max_pu - kRangeMarginPu;
+    sample.has_active_limit =
+        std::ranges::any_of(limits, [&](const IntervalSet& times) { return times.overlaps(interval); });
+    sample.is_limited = sample.has_active_limit ||
+                        sample.voltage_pu < config.regulator.setpoint_min_pu + kRangeMarginPu ||
+                        sample.voltage_pu > config.regulator.setpoint_max_pu - kRangeMarginPu;
   }
   return samples;
 }

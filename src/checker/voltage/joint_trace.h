@@ -10,6 +10,8 @@ struct JointSample {
   Setpoint setpoint;
   /// With droop compensation.
   double voltage_pu = 0;
+  /// MachineObservation::reference_pu, likewise.
+  double reference_pu = 0;
   double reactive_power_pu = 0;
   /// These two are on the far side of the transformer.
   double bus_voltage_pu = 0;
@@ -20,6 +22,9 @@ struct JointSample {
   double own_width_pu = 0;
   /// These hold if they do in any row.
   bool is_disconnected = false;
+  /// A limiter or the field ceiling acts.
+  bool has_active_limit = false;
+  /// The same, or the voltage is near an end of the range of setpoints.
   bool is_limited = false;
   /// Every gateway has been stopped for longer than an order lasts, and the unit's own faults are within the premise.
   bool has_no_order = false;
@@ -27,12 +32,17 @@ struct JointSample {
   [[nodiscard]] bool is_free() const { return is_joint(setpoint.mode) && !is_disconnected && !is_limited; }
 };
 
+/// The end of the window can shorten the last interval.
 [[nodiscard]] inline TimeInterval get_sample_interval(const StationEvidence& station, std::size_t index) {
   const TimeNs start_ns = station.window.start_ns + static_cast<TimeNs>(index) * kWidthIntervalNs;
-  return {start_ns, start_ns + kWidthIntervalNs};
+  return {start_ns, std::min(start_ns + kWidthIntervalNs, station.window.end_ns)};
 }
 
-/// Returns one sample for each whole interval of the window.
+/// Returns whether the previous check has judged the interval. It leaves a shortened one to the next.
+[[nodiscard]] bool is_earlier_sample(const StationEvidence& station, std::size_t index);
+
+/// Returns one sample for each interval of the window. That of a shortened interval includes earlier rows, so that
+/// each is a mean over the same time.
 [[nodiscard]] std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence,
                                                           const StationDisturbances& disturbances);
 

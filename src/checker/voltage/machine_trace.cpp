@@ -3,6 +3,7 @@
 #include <numbers>
 
 #include "checker/limits.h"
+#include "checker/voltage/carried_trace.h"
 #include "checker/voltage/joint_trace.h"
 #include "checker/voltage/setpoint_envelope.h"
 #include "physics/thermal_rating.h"
@@ -56,10 +57,11 @@ IntervalSet find_setpoint_absences(const UnitEvidence& evidence, std::span<const
   return IntervalSet{evidence.station.window} - present;
 }
 
-/// Returns when faults kept the unit beyond the premise or without orders, or had erased the setpoint in force from its
-/// controllers.
+/// Returns MachineTrace::control_losses.
 IntervalSet find_control_losses(const UnitEvidence& evidence, std::span<const SetpointChange> setpoints) {
-  IntervalSet losses = evidence.find_excess_faults() | find_order_outages(evidence.station, setpoints);
+  IntervalSet losses =
+      continue_times(evidence.station, evidence.unit, TraceInterval::Kind::kControlLoss,
+                     evidence.find_excess_faults() | find_order_outages(evidence.station, setpoints), kHealthMarginNs);
   if (losses.empty()) return losses;
   for (const TimeInterval& absence : find_setpoint_absences(evidence, setpoints)) {
     const bool is_driven = std::ranges::any_of(evidence.controllers, [&](const ControllerTrace& controller) {
@@ -88,11 +90,13 @@ class DisplacementTracker {
         limits_(control_losses_.widen(0, kMaxDisplacementNs)),
         trace_(trace),
         start_ns_(evidence.station.window.start_ns),
-        rating_(plant_.units[evidence.unit]) {
-    // The effect of a loss before the window is unknown.
+        rating_(plant_.units[evidence.unit]),
+        earlier_state_(find_trace_state(evidence.station, evidence.unit)) {
+    trace_.control_losses = control_losses_;
     IntervalSet stateless = control_losses_;
     for (const ControllerTrace& controller : evidence.controllers) stateless = stateless - controller.commanding;
-    trace_.diverged = stateless.widen(0, kMaxDisplacementNs);
+    stateless =
+        continue_times(evidence.station, evidence.unit, TraceInterval::Kind::kStateless, stateless, kHealthMarginNs);
     trace_.stateless = stateless;
     IntervalSet heat_errors = stateless;
     IntervalSet sensor_faults;
@@ -113,28 +117,38 @@ class DisplacementTracker {
       }
     }
     if (limits_.contains(evidence.station.window.start_ns))
-      settled_ns_ = evidence.station.window.start_ns + kSettlingNs;
+      state_.settled_ns = evidence.station.window.start_ns + kSettlingNs;
+    if (earlier_state_ != nullptr) add_earlier_times(evidence);
+  }
+
+  /// Completes the trace after the last row.
+  void finish_trace() {
+    trace_.diverged = trace_.stateless.widen(0, kMaxDisplacementNs) | trace_.moved;
+    trace_.final_displacement = earlier_state_ != nullptr ? earlier_state_->displacement : state_;
   }
 
   /// Takes consecutive rows.
   void add_row(TimeNs time_ns, const MachineObservation& row) {
-    const double change_pu = std::abs(row.twin_reference_pu - std::exchange(reference_pu_, row.twin_reference_pu));
+    if (earlier_state_ != nullptr && time_ns >= earlier_state_->end_ns)
+      state_ = std::exchange(earlier_state_, nullptr)->displacement;
+    const double change_pu =
+        std::abs(row.twin_reference_pu - std::exchange(state_.reference_pu, row.twin_reference_pu));
     const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
     add_thermal_deviation(time_ns, row);
-    if (!limits_.contains(time_ns)) return;
+    if (earlier_state_ != nullptr || !limits_.contains(time_ns)) return;
     const auto follows_loss = [&](TimeNs delay_ns) {
       return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
     };
     const double deviation_pct = compute_twin_deviation_pct(row, plant_);
     const bool is_onset = follows_loss(kOnsetNs) && deviation_pct > kTargetDeviationPct;
-    if (is_onset) trace_.diverged.add({time_ns, limits_.find_next(time_ns).end_ns});
+    if (is_onset) trace_.moved.add({time_ns, limits_.find_next(time_ns).end_ns});
     // A swinging voltage passes through the twin's without having settled.
-    if (is_onset || (deviation_pct > kMaxTwinDeviationPct && time_ns < settled_ns_))
-      settled_ns_ = time_ns + kSettlingNs;
-    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < ramp_end_ns_ + kSettlingNs;
-    if (is_on_ramp && is_in_time) ramp_end_ns_ = time_ns + compute_ramp_lag_ns(row);
-    if (!follows_loss(0) && !(is_in_time && time_ns < settled_ns_)) return;
+    if (is_onset || (deviation_pct > kMaxTwinDeviationPct && time_ns < state_.settled_ns))
+      state_.settled_ns = time_ns + kSettlingNs;
+    const bool is_in_time = follows_loss(kControlLossSettlingNs) || time_ns < state_.ramp_end_ns + kSettlingNs;
+    if (is_on_ramp && is_in_time) state_.ramp_end_ns = time_ns + compute_ramp_lag_ns(row);
+    if (!follows_loss(0) && !(is_in_time && time_ns < state_.settled_ns)) return;
 
     trace_.displaced.add({time_ns, time_ns + cycle_ns_});
     if (deviation_pct <= kMaxTwinDeviationPct || row.trip_mask != 0) return;
@@ -143,6 +157,18 @@ class DisplacementTracker {
   }
 
  private:
+  void add_earlier_times(const UnitEvidence& evidence) {
+    using enum TraceInterval::Kind;
+    trace_.unequal_heat_ns = std::min(trace_.unequal_heat_ns, earlier_state_->unequal_heat_ns);
+    trace_.twin_lost_ns = earlier_state_->twin_lost_ns;
+    trace_.displaced = find_carried_times(evidence.station, evidence.unit, kDisplaced);
+    trace_.bus_displacements = list_carried_episodes(evidence.station, evidence.unit, kBusDisplacement);
+    trace_.moved = find_carried_times(evidence.station, evidence.unit, kMoved);
+    // The previous check did not know when the control loss would end.
+    if (const TimeNs last_ns = earlier_state_->end_ns - 1; trace_.moved.contains(last_ns) && limits_.contains(last_ns))
+      trace_.moved.add({last_ns, limits_.find_next(last_ns).end_ns});
+  }
+
   /// A thermal limiter integrates, so heat that the controllers forgot, or a small bias from a wrong sensor, makes it
   /// act at another time than the twin's. That can be many minutes later. It only ever removes an overload.
   void add_thermal_deviation(TimeNs time_ns, const MachineObservation& row) {
@@ -163,17 +189,17 @@ class DisplacementTracker {
 
   /// Returns how long the unit needs for its distance from the twin, at the mean rate of the twin's present ramp.
   [[nodiscard]] TimeNs compute_ramp_lag_ns(const MachineObservation& row) const {
-    const double lag_ns = std::abs(row.voltage_pu - row.twin_voltage_pu) / ramp_distance_pu_ *
-                          static_cast<double>(ramp_cycle_count_ * cycle_ns_);
+    const double lag_ns = std::abs(row.voltage_pu - row.twin_voltage_pu) / state_.ramp_distance_pu *
+                          static_cast<double>(state_.ramp_cycle_count * cycle_ns_);
     return std::isfinite(lag_ns) ? static_cast<TimeNs>(std::min<double>(lag_ns, kMaxDisplacementNs)) : 0;
   }
 
   bool detect_ramp(const MachineObservation& row, double change_pu) {
     const bool is_moving = change_pu >= kMinRampPuS * to_seconds(cycle_ns_) ||
                            (row.twin_limiter_mask & get_mask(Limiter::kSoftStart)) != 0;
-    ramp_cycle_count_ = is_moving ? ramp_cycle_count_ + 1 : 0;
-    ramp_distance_pu_ = is_moving ? ramp_distance_pu_ + change_pu : 0;
-    return ramp_cycle_count_ >= kMinRampCycleCount;
+    state_.ramp_cycle_count = is_moving ? state_.ramp_cycle_count + 1 : 0;
+    state_.ramp_distance_pu = is_moving ? state_.ramp_distance_pu + change_pu : 0;
+    return state_.ramp_cycle_count >= kMinRampCycleCount;
   }
 
   const PlantConfig& plant_;
@@ -184,12 +210,9 @@ class DisplacementTracker {
   TimeNs start_ns_;
   ThermalRating rating_;
   std::array<IntervalSet, kThermalLimiters.size()> thermal_limit_times_;
-  double reference_pu_ = 0;
-  Cycle ramp_cycle_count_ = 0;
-  double ramp_distance_pu_ = 0;
-  TimeNs settled_ns_ = -kNever;
-  /// When the unit reaches the end of the ramp that its twin was last on.
-  TimeNs ramp_end_ns_ = -kNever;
+  /// nullptr once it has replaced state_.
+  const TraceState* earlier_state_;
+  DisplacementState state_;
 };
 
 /// Finds trips, pole slips and overspeed in the plant's own values. Returns whether `row` begins one of them.
@@ -254,6 +277,14 @@ void SetpointCollector::add_setpoint(TimeNs time_ns, const Setpoint& setpoint) {
   last_version_ = setpoint.version;
   SetpointChange& first = first_firings_.try_emplace(setpoint.version, time_ns, setpoint).first->second;
   first.time_ns = std::min(first.time_ns, time_ns);
+}
+
+void SetpointCollector::add_earlier_setpoint(const UnitEvidence& evidence) {
+  const TraceState* const earlier = find_trace_state(evidence.station, evidence.unit);
+  if (earlier == nullptr || earlier->setpoint_ns >= evidence.station.window.start_ns) return;
+  add_setpoint(
+      earlier->setpoint_ns,
+      {.version = earlier->setpoint_version, .value_pu = earlier->setpoint_pu, .mode = earlier->setpoint_mode});
 }
 
 std::vector<SetpointChange> SetpointCollector::list_changes(const UnitConfig& config) const {
@@ -329,6 +360,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (!is_joint(envelope.get_mode())) trace.own_widths_pu[index] = std::max(trace.own_widths_pu[index], width_pu);
   });
   if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
+  displacement.finish_trace();
   // Without a twin, nothing shows when the effects of a fault have ended.
   for (const TimeInterval& interval : evidence.beyond_premise) {
     if (interval.end_ns > trace.twin_stop_ns)
@@ -336,6 +368,11 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   }
   trace.failures = measure_failures(evidence, trace, find_failure_times(evidence, trace));
   trace.remote_failures = measure_failures(evidence, trace, trace.remote_failure_times);
+  for (const auto* const episodes : {&trace.failures, &trace.remote_failures}) {
+    if (!episodes->empty()) trace.twin_lost_ns = std::min(trace.twin_lost_ns, episodes->front().interval.start_ns);
+  }
+  if (!trace.twin_failures_ns.empty())
+    trace.twin_lost_ns = std::min(trace.twin_lost_ns, trace.twin_failures_ns.front() - kFailureWindowNs);
   return trace;
 }
 

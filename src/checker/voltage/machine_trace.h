@@ -53,8 +53,15 @@ struct MachineTrace {
   IntervalSet displaced;
   /// The parts of `displaced` in which the unit moves the common bus. The value is its distance from the twin, in %.
   std::vector<Episode> bus_displacements;
-  /// From a breach of the premise that moved the voltage or lost the regulator state, while its effects can last.
+  /// When faults kept the unit beyond the premise or without orders, or had erased the setpoint in force.
+  IntervalSet control_losses;
+  /// From a control loss that moved the voltage, while its effects can last.
+  IntervalSet moved;
+  /// The same, and from a control loss that lost the regulator state.
   IntervalSet diverged;
+  /// From this time on, a machine's failure in the plant or its twin has made the two incomparable.
+  TimeNs twin_lost_ns = kNever;
+  DisplacementState final_displacement;
   /// When no controller drove during a breach of the premise.
   IntervalSet stateless;
   /// A healthy bridge applied no new command in some cycle of the window.
@@ -79,6 +86,8 @@ class SetpointCollector {
   void add_firing(TimeNs time_ns, const Firing& firing) {
     if (firing.setpoint.version != last_version_ && firing.has_command()) add_setpoint(time_ns, firing.setpoint);
   }
+  /// Adds the setpoint that was in force before the window, if the previous check knows it.
+  void add_earlier_setpoint(const UnitEvidence& evidence);
   /// Returns the plant file's setpoint if no bridge has fired.
   [[nodiscard]] std::vector<SetpointChange> list_changes(const UnitConfig& config) const;
 

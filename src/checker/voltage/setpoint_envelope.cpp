@@ -29,12 +29,12 @@ double move_towards(double value, double target, double max_change) {
   return std::clamp(target, value - max_change, value + max_change);
 }
 
-double compute_error_pct(double voltage_pu, double target_pu) {
+}  // namespace
+
+double compute_voltage_error_pct(double voltage_pu, double target_pu) {
   const double error_pct = 100 * std::abs(voltage_pu - target_pu) / std::max(target_pu, kMinDivisorPu);
   return std::isnan(error_pct) ? HUGE_VAL : error_pct;
 }
-
-}  // namespace
 
 double compensate_voltage(const MachineObservation& row, double droop_pu) {
   if (droop_pu == 0) return row.voltage_pu;
@@ -117,6 +117,8 @@ EnvelopeSample SetpointEnvelope::add_row(TimeNs time_ns, const MachineObservatio
     sample = follow_voltage(time_ns, row, voltage_pu, limit_to_range(voltage_pu));
     if (is_joint(setpoint_.mode)) sample.is_changing = follow_station_target(row, is_new);
     sample.width_pu = state_.change_width_pu;
+    sample.has_own_setpoint = false;
+    sample.voltage_error_pct.reset();
   } else {
     sample = follow_reactive_power(time_ns, row, voltage_pu, is_new);
   }
@@ -212,7 +214,7 @@ EnvelopeSample SetpointEnvelope::follow_voltage(TimeNs time_ns, const MachineObs
           .excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - kVoltageBandPu,
           .width_pu = state_.voltage.high_pu - state_.voltage.low_pu,
           .decay_factor = decay_factor_,
-          .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
+          .voltage_error_pct = compute_voltage_error_pct(voltage_pu, target_pu),
           .is_changing = state_.voltage.ramp_pu != target_pu};
 }
 
@@ -236,7 +238,7 @@ EnvelopeSample SetpointEnvelope::follow_reactive_power(TimeNs time_ns, const Mac
           .excess_pu = state_.voltage.compute_distance_pu(voltage_pu) - reactance_pu_ * kReactivePowerBandPu,
           .width_pu = state_.change_width_pu,
           .decay_factor = reactive_decay_factor_,
-          .voltage_error_pct = compute_error_pct(voltage_pu, target_pu),
+          .voltage_error_pct = compute_voltage_error_pct(voltage_pu, target_pu),
           .is_changing = state_.voltage.ramp_pu != target_pu,
           .setpoint_bound_distance_pu = bound_distance_pu - kVoltageBandPu - kOvershootRatio * range_entry_pu_};
 }

@@ -40,7 +40,7 @@ struct EnvelopeSample {
   double width_pu = 0;
   /// The factor by which an allowance decays in this cycle.
   double decay_factor = 1;
-  /// Absent in field-current mode and during de-excitation.
+  /// Absent in field-current mode, during de-excitation, and unless has_own_setpoint.
   std::optional<double> voltage_error_pct;
   /// The setpoint changed in this cycle, or its ramp has not ended.
   bool is_changing = false;
@@ -48,6 +48,12 @@ struct EnvelopeSample {
   /// inside that bound, less the band and the overshoot of a move into that range. Otherwise infinite.
   double setpoint_bound_distance_pu = HUGE_VAL;
   bool is_field_current_mode = false;
+  /// False if any valid voltage is right for the unit by itself. `quantity` then has the nearest such voltage.
+  bool has_own_setpoint = true;
+
+  [[nodiscard]] std::string_view get_setpoint_name() const {
+    return has_own_setpoint ? "setpoint" : "nearest valid setpoint";
+  }
 };
 
 /// The values that a unit's regulated quantity may take in an undisturbed grid. It uses the plant file and true
@@ -142,6 +148,9 @@ class SetpointEnvelope {
 
 /// Returns the factor by which an allowance with `time_constant_s` decays in one cycle.
 [[nodiscard]] double compute_decay_factor(TimeNs cycle_ns, double time_constant_s);
+
+/// NaN counts as infinite.
+[[nodiscard]] double compute_voltage_error_pct(double voltage_pu, double target_pu);
 
 /// Returns |V + j droop_pu I|.
 [[nodiscard]] double compensate_voltage(const MachineObservation& row, double droop_pu);

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "checker/limits.h"
+#include "checker/voltage/carried_trace.h"
 #include "core/error.h"
+#include "physics/load_flow.h"
 #include "physics/station.h"
 
 namespace peerex {
@@ -77,7 +79,15 @@ std::vector<MachineObservation> compute_initial_rows(Scenario scenario, std::spa
   // The equilibrium does not depend on the control law, and a check loads no plug-in.
   for (UnitConfig& unit : scenario.plant.units) unit.regulator.plugin.clear();
   std::vector<Setpoint> setpoints;
-  for (const MachineTrace& trace : traces) setpoints.push_back(trace.setpoints.front().setpoint);
+  // A cascade's load flow takes the setpoints of all stations. The history has only those of its own.
+  if (scenario.station) scenario.station->remote_events.clear();
+  for (int station = 0; station < (scenario.station ? scenario.plant.station_count : 1); ++station) {
+    if (scenario.station && station != scenario.station->index) {
+      std::ranges::copy(list_default_setpoints(scenario.plant.get_station(station)), std::back_inserter(setpoints));
+    } else {
+      for (const MachineTrace& trace : traces) setpoints.push_back(trace.setpoints.front().setpoint);
+    }
+  }
   std::vector<UnitSnapshot> snapshots(traces.size());
   StationPhysics(scenario, -1, setpoints).step(std::vector<UnitFiring>(traces.size()), snapshots);
   std::vector<MachineObservation> rows(traces.size());
@@ -170,15 +180,15 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
     }
     causes |= trace.large_setpoint_changes | trace.remote_failure_times | trace.remote_displacements;
     twin_diverged |= trace.diverged | trace.displaced;
-    if (!trace.failures.empty()) twin_diverged.add({trace.failures.front().interval.start_ns, kNever});
-    if (!trace.remote_failures.empty()) twin_diverged.add({trace.remote_failures.front().interval.start_ns, kNever});
-    if (!trace.twin_failures_ns.empty()) twin_diverged.add({trace.twin_failures_ns.front() - kFailureWindowNs, kNever});
+    twin_diverged.add({trace.twin_lost_ns, kNever});
     std::ranges::transform(
         total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
         [&](double total_pu, double width_pu) { return total_pu + rating_ratios_[unit] * width_pu; });
   }
-  if (start_ns_ == 0 && switchings.overlaps({0, station.cycle_ns}))
+  if (start_ns_ == 0 && switchings.overlaps({0, station.cycle_ns})) {
     initial_rows = compute_initial_rows(station.run.get_scenario(), traces);
+    has_unmeasured_switching = initial_rows.empty();
+  }
   causes = causes.widen(0, kFailureWindowNs) | profile_causes;
   // The twin has the plant's control law, so it also shares a failure that needs no cause.
   if (causes.contains(first_twin_failure_ns)) {
@@ -189,7 +199,7 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
     if (is_unstable_at(*this, std::min(cause.start_ns, profile_start_ns) - station.cycle_ns - 1))
       unstable_before_cause.add(cause);
   }
-  explain_failures(causes - unstable_before_cause);
+  explain_failures(station, causes - unstable_before_cause);
 }
 
 void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes) {
@@ -205,10 +215,11 @@ void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_dura
   causes.add(interval);
 }
 
-void StationDisturbances::explain_failures(const IntervalSet& causes) {
+void StationDisturbances::explain_failures(const StationEvidence& station, const IntervalSet& causes) {
   // A trip in the first row of a window that starts in the middle of a run has been judged with its cause before.
   IntervalSet station_times;
-  if (start_ns_ > 0) station_times.add({start_ns_, start_ns_ + kFailureWindowNs});
+  if (start_ns_ > 0 && find_trace_state(station, 0) == nullptr)
+    station_times.add({start_ns_, start_ns_ + kFailureWindowNs});
   std::vector<std::pair<TimeNs, std::pair<UnitId, TimeNs>>> onsets;
   for (std::size_t unit = 0; unit < traces.size(); ++unit) {
     const MachineTrace& trace = traces[unit];
@@ -220,6 +231,7 @@ void StationDisturbances::explain_failures(const IntervalSet& causes) {
     for (const TimeNs time_ns : trace.twin_failures_ns) {
       if (causes.contains(time_ns)) times.add({time_ns - kFailureWindowNs, time_ns + kFailureWindowNs});
     }
+    times = continue_times(station, unit, TraceInterval::Kind::kExplainedFailure, times, kFailureWindowNs);
     for (const auto* const episodes : {&trace.pole_slips, &trace.overspeeds}) {
       for (const Episode& episode : *episodes)
         onsets.push_back({episode.interval.start_ns, {unit, episode.interval.end_ns}});
@@ -233,7 +245,10 @@ void StationDisturbances::explain_failures(const IntervalSet& causes) {
     if (station_times.contains(start_ns) || explained_times_[unit].contains(start_ns))
       station_times.add({start_ns, end_ns + kFailureWindowNs});
   }
-  for (IntervalSet& times : explained_times_) times |= station_times;
+  for (std::size_t unit = 0; unit < traces.size(); ++unit) {
+    explained_times_[unit] = continue_times(station, unit, TraceInterval::Kind::kExplainedFailure,
+                                            explained_times_[unit] | station_times, kFailureWindowNs);
+  }
 }
 
 bool StationDisturbances::is_failure_explained(UnitId unit, TimeNs time_ns) const {
@@ -256,7 +271,10 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
       allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0),
       failures_(disturbances.traces[unit].remote_failures),
-      source_cursor_(station.run.get_scenario()) {
+      source_cursor_(station.run.get_scenario()),
+      earlier_state_(find_trace_state(station, unit)) {
+  if (station.carried != nullptr && unit < station.carried->voltage_states.size())
+    earlier_voltage_state_ = &station.carried->voltage_states[unit];
   for (const MachineTrace& trace : disturbances.traces)
     failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());
   if (!disturbances.initial_rows.empty()) previous_row_ = disturbances.initial_rows[unit];
@@ -272,6 +290,15 @@ void RecentSpan::add_value(double value, double decay_factor, bool is_counted) {
 }
 
 double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& row) {
+  if (earlier_voltage_state_ != nullptr && time_ns > earlier_voltage_state_->envelope.time_ns) {
+    const VoltageState& earlier = *std::exchange(earlier_voltage_state_, nullptr);
+    if (earlier.envelope.has_started) fault_gain_pu_ = earlier.fault_gain_pu;
+  }
+  if (earlier_state_ != nullptr && time_ns >= earlier_state_->end_ns) {
+    const AllowanceState& earlier = std::exchange(earlier_state_, nullptr)->allowance;
+    allowance_pu_ = earlier.allowance_pu;
+    fluctuation_part_pu_ = earlier.fluctuation_part_pu;
+  }
   const std::vector<SourceSegment>& segments = disturbances_.source_segments;
   const bool had_event = segments[segment_index_].value_pu.has_value();
   while (segment_index_ + 1 < segments.size() && segments[segment_index_ + 1].start_ns <= time_ns) ++segment_index_;

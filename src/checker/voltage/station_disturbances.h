@@ -49,6 +49,8 @@ struct StationDisturbances {
   IntervalSet grid_faults;
   /// Each unit's state before time 0, if a switching precedes the first row and the load flow has a solution.
   std::vector<MachineObservation> initial_rows;
+  /// That load flow has no solution, so the size of the switching is unknown.
+  bool has_unmeasured_switching = false;
   /// In time order; the first starts at -kNever.
   std::vector<SourceSegment> source_segments;
   /// When the twin's station is in another state than the plant's, for a reason that is judged by itself.
@@ -58,7 +60,7 @@ struct StationDisturbances {
 
  private:
   void add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes);
-  void explain_failures(const IntervalSet& causes);
+  void explain_failures(const StationEvidence& station, const IntervalSet& causes);
 
   TimeNs start_ns_;
   std::vector<double> rating_ratios_;
@@ -96,7 +98,9 @@ class DisturbanceAllowance {
   [[nodiscard]] double get_slip_pu() const { return slip_pu_; }
   /// What the allowance has gained since the present grid fault began, which can be before the first row.
   [[nodiscard]] double get_fault_gain_pu() const { return fault_gain_pu_; }
-  void set_fault_gain_pu(double gain_pu) { fault_gain_pu_ = gain_pu; }
+  [[nodiscard]] AllowanceState get_state() const {
+    return earlier_state_ != nullptr ? earlier_state_->allowance : AllowanceState{allowance_pu_, fluctuation_part_pu_};
+  }
 
  private:
   const StationDisturbances& disturbances_;
@@ -117,6 +121,9 @@ class DisturbanceAllowance {
   std::optional<double> source_voltage_pu_;
   RecentSpan voltage_span_;
   RecentSpan speed_span_;
+  /// Each is nullptr once the rows have passed the end of the previous check, whose state then replaces the own.
+  const TraceState* earlier_state_;
+  const VoltageState* earlier_voltage_state_ = nullptr;
 };
 
 }  // namespace peerex

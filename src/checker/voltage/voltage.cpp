@@ -1,5 +1,7 @@
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "checker/voltage/carried_trace.h"
+#include "checker/voltage/joint_control.h"
 #include "checker/voltage/oscillation_detector.h"
 #include "history/run_info.h"
 
@@ -55,10 +57,11 @@ constexpr std::size_t kSetpointRangeIndex = kLimits.size() - 1;
 
 class VoltageChecker {
  public:
-  VoltageChecker(const UnitEvidence& evidence, const StationDisturbances& disturbances, UnitAssessment& assessment,
-                 PromiseLog& log)
+  VoltageChecker(const UnitEvidence& evidence, const StationDisturbances& disturbances,
+                 const JointControlFindings& joint_control, UnitAssessment& assessment, PromiseLog& log)
       : evidence_(evidence),
         disturbances_(disturbances),
+        joint_control_(joint_control),
         trace_(disturbances.traces[evidence.unit]),
         unit_name_(get_unit_name(evidence.unit)),
         in_service_ns_(assessment.in_service_ns),
@@ -66,22 +69,25 @@ class VoltageChecker {
         allowance_(evidence.station, disturbances, evidence.unit),
         limits_(find_limit_times(evidence, trace_.stateless)),
         earlier_state_(find_carried_voltage_state(evidence)),
+        earlier_trace_(find_trace_state(evidence.station, evidence.unit)),
         metrics_(assessment.metrics),
         voltage_limits_(assessment.voltage_limits),
         log_(log) {}
 
   void add_row(TimeNs time_ns, const MachineObservation& row) {
-    if (earlier_state_ != nullptr && time_ns > earlier_state_->envelope.time_ns) {
+    if (earlier_state_ != nullptr && time_ns > earlier_state_->envelope.time_ns)
       state_ = *std::exchange(earlier_state_, nullptr);
-      allowance_.set_fault_gain_pu(state_.fault_gain_pu);
-    }
+    log_.set_muted(earlier_trace_ != nullptr && time_ns < earlier_trace_->end_ns);
+    CheckMetrics& metrics = log_.is_muted() ? ignored_metrics_ : metrics_;
     const double grid_pu = allowance_.add_row(time_ns, row);
     if (time_ns < in_service_ns_) return;
-    const EnvelopeSample sample = envelope_.add_row(time_ns, row);
+    EnvelopeSample sample = envelope_.add_row(time_ns, row);
+    if (!sample.has_own_setpoint)
+      sample.voltage_error_pct = joint_control_.compute_error_pct(time_ns, row, evidence_.unit, envelope_.get_mode());
     const double deviation_pct = row.twin_stopped == 0 ? compute_twin_deviation_pct(row, evidence_.station.plant) : 0;
     const auto get_name = [this] { return unit_name_; };
     if (sample.voltage_error_pct)
-      raise_maximum(metrics_.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
+      raise_maximum(metrics.max_voltage_error_pct, *sample.voltage_error_pct, time_ns, get_name);
     const auto is_displaced = [&](const MachineTrace& trace) { return trace.displaced.contains(time_ns); };
     if (row.twin_stopped != 0 && std::ranges::any_of(disturbances_.traces, is_displaced)) {
       // Only the twin shows how far such faults have moved the common bus, and for how long.
@@ -89,9 +95,9 @@ class VoltageChecker {
       return;
     }
     log_.add_checks(kChecksPerRow);
-    if (row.twin_stopped == 0) raise_maximum(metrics_.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
+    if (row.twin_stopped == 0) raise_maximum(metrics.max_twin_deviation_pct, deviation_pct, time_ns, get_name);
     if (row.breaker_closed != 0)
-      raise_maximum(metrics_.max_speed_deviation_pct, 100 * std::abs(allowance_.get_slip_pu()), time_ns, get_name);
+      raise_maximum(metrics.max_speed_deviation_pct, 100 * std::abs(allowance_.get_slip_pu()), time_ns, get_name);
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     // A field-current regulator does not oppose a change of the bus voltage.
     const double allowance_pu =
@@ -101,7 +107,7 @@ class VoltageChecker {
       // In a mode without a voltage setpoint, the worst error would otherwise hide that the voltage has collapsed.
       const double setpoint_pu = evidence_.station.plant.units[evidence_.unit].generator.setpoint_pu;
       if (!sample.voltage_error_pct)
-        raise_maximum(metrics_.max_voltage_error_pct, 100 * std::abs(row.voltage_pu / setpoint_pu - 1), time_ns,
+        raise_maximum(metrics.max_voltage_error_pct, 100 * std::abs(row.voltage_pu / setpoint_pu - 1), time_ns,
                       get_name);
       return;
     }
@@ -113,7 +119,7 @@ class VoltageChecker {
     state_.above_setpoint.excess_pu *= sample.decay_factor;
     if (excess_pu > 0) {
       add_band_breach(cycle, sample, excess_pu, grid_pu, deviation_pct);
-    } else if (sample.voltage_error_pct > kMaxErrorPct && !is_failing(time_ns)) {
+    } else if (sample.voltage_error_pct > kMaxErrorPct && is_excused(time_ns, sample)) {
       add_excursion(cycle, *sample.voltage_error_pct, deviation_pct, grid_pu >= sample.width_pu);
     }
     voltage_span_.add_value(row.voltage_pu, sample.decay_factor);
@@ -126,9 +132,9 @@ class VoltageChecker {
       if (unexcused_pct > kMaxTwinDeviationPct) add_twin_breach(cycle, row, grid_pu, deviation_pct);
       if (deviation_pct <= kMaxTwinDeviationPct &&
           100 * std::abs(row.voltage_pu - row.twin_voltage_pu) / row.reference_pu > kMaxTwinDeviationPct)
-        ++metrics_.raised_base_count;
+        ++metrics.raised_base_count;
     }
-    if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample.quantity);
+    if (time_ns >= evidence_.station.window.end_ns - kFinalIntervalNs) check_settling(time_ns, row, sample);
   }
 
   [[nodiscard]] VoltageState get_state() const {
@@ -138,11 +144,16 @@ class VoltageChecker {
     return state;
   }
 
+  [[nodiscard]] AllowanceState get_allowance_state() const { return allowance_.get_state(); }
+
   std::vector<Excursion> finish() && {
     if (unsettled_message_.empty()) check_final_swings();
     if (trace_.twin_stop_ns != kNever) {
       log_.add_open_question(fmt::format("{} by {:.0f} ms, and the distance from it is not judged after that",
                                          kTwinStoppedText, to_ms(trace_.twin_stop_ns)));
+    } else if (disturbances_.has_unmeasured_switching) {
+      log_.add_open_question(
+          fmt::format("{}, because the load flow before it has no solution", kUnmeasuredSwitchingText));
     } else if (!unsettled_message_.empty()) {
       log_.add_open_question(unsettled_message_);
     }
@@ -153,6 +164,13 @@ class VoltageChecker {
   [[nodiscard]] bool is_failing(TimeNs time_ns) const {
     return std::ranges::any_of(trace_.failures,
                                [&](const Episode& failure) { return failure.interval.contains(time_ns); });
+  }
+
+  /// Returns whether a grid event or a setpoint change excuses the error of a row within the envelope.
+  [[nodiscard]] bool is_excused(TimeNs time_ns, const EnvelopeSample& sample) const {
+    return !log_.is_muted() && !is_failing(time_ns) &&
+           (sample.has_own_setpoint ||
+            !(joint_control_.is_breached(evidence_.unit, time_ns) || trace_.displaced.contains(time_ns)));
   }
 
   /// Returns the end of a message about a difference from the twin, which is empty unless only noise can explain it.
@@ -217,15 +235,15 @@ class VoltageChecker {
     if (!fault_cause && std::isfinite(excess_pu) && limit_index)
       limited = {std::max(limited.excess_pu, excess_pu), *limit_index};
     if (!fault_cause && excess_pu <= limited.excess_pu) {
-      log_.add_breach({kLimited, kNoNode, cycle, true}, "the {} holds the {} at {:.4f} pu; the setpoint is {:.4f} pu",
+      log_.add_breach({kLimited, kNoNode, cycle, true}, "the {} holds the {} at {:.4f} pu; the {} is {:.4f} pu",
                       kLimits.at(limited.limit_index).description, quantity.name, quantity.value_pu,
-                      quantity.setpoint_pu);
+                      sample.get_setpoint_name(), quantity.setpoint_pu);
       return;
     }
     log_.add_breach({kOutOfBand, kNoNode, cycle, fault_cause.has_value()},
-                    "{} {:.4f} pu is further from the setpoint {:.4f} pu than the recent setpoint changes and grid "
+                    "{} {:.4f} pu is further from the {} {:.4f} pu than the recent setpoint changes and grid "
                     "events explain{}{}",
-                    quantity.name, quantity.value_pu, quantity.setpoint_pu,
+                    quantity.name, quantity.value_pu, sample.get_setpoint_name(), quantity.setpoint_pu,
                     cycle.start_ns < trace_.twin_stop_ns
                         ? fmt::format("; the voltage is {:.3f}% from the twin's", deviation_pct)
                         : "",
@@ -334,10 +352,12 @@ class VoltageChecker {
   }
 
   /// Describes the last unsettled row.
-  void check_settling(TimeNs time_ns, const MachineObservation& row, const RegulatedQuantity& quantity) {
+  void check_settling(TimeNs time_ns, const MachineObservation& row, const EnvelopeSample& sample) {
+    const RegulatedQuantity& quantity = sample.quantity;
     if (std::abs(quantity.value_pu - quantity.setpoint_pu) > quantity.band_pu) {
-      unsettled_message_ = fmt::format("at {:.0f} ms the {} is {:.4f} pu and the setpoint is {:.4f} pu", to_ms(time_ns),
-                                       quantity.name, quantity.value_pu, quantity.setpoint_pu);
+      unsettled_message_ =
+          fmt::format("at {:.0f} ms the {} is {:.4f} pu and the {} is {:.4f} pu", to_ms(time_ns), quantity.name,
+                      quantity.value_pu, sample.get_setpoint_name(), quantity.setpoint_pu);
       is_quantity_unsettled_ = true;
     } else if (row.breaker_closed != 0 && std::abs(allowance_.get_slip_pu()) > kSpeedBandPu &&
                !is_quantity_unsettled_) {
@@ -348,6 +368,7 @@ class VoltageChecker {
 
   const UnitEvidence& evidence_;
   const StationDisturbances& disturbances_;
+  const JointControlFindings& joint_control_;
   const MachineTrace& trace_;
   std::string unit_name_;
   TimeNs in_service_ns_;
@@ -368,7 +389,10 @@ class VoltageChecker {
   std::vector<IntervalSet> limits_;
   /// nullptr once it has replaced state_.
   const VoltageState* earlier_state_;
+  const TraceState* earlier_trace_;
   CheckMetrics& metrics_;
+  /// Receives the metrics of the rows that the previous check has judged.
+  CheckMetrics ignored_metrics_;
   std::vector<VoltageLimits>& voltage_limits_;
   PromiseLog& log_;
   TimeNs last_swing_ns_ = -kNever;
@@ -429,7 +453,7 @@ std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const In
 }
 
 VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturbances& disturbances,
-                              UnitAssessment& assessment) {
+                              const JointControlFindings& joint_control, UnitAssessment& assessment) {
   const MachineTrace& trace = disturbances.traces[evidence.unit];
   assessment.trip_ns = trace.trip_ns;
   assessment.trip_mask = trace.trip_mask;
@@ -441,10 +465,12 @@ VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturb
   }
   PromiseLog log(evidence.station, evidence.unit, assessment.get_promise(Promise::kVoltage));
   const bool has_explained_failure = check_machine_failures(evidence, disturbances, log);
-  VoltageChecker checker(evidence, disturbances, assessment, log);
+  VoltageChecker checker(evidence, disturbances, joint_control, assessment, log);
   visit_rows<MachineObservation>(evidence.station.history, evidence.unit, evidence.station.window,
                                  [&](TimeNs time_ns, const MachineObservation& row) { checker.add_row(time_ns, row); });
-  VoltageFindings findings{.has_explained_failure = has_explained_failure, .final_state = checker.get_state()};
+  VoltageFindings findings{.has_explained_failure = has_explained_failure,
+                           .final_state = checker.get_state(),
+                           .final_allowance = checker.get_allowance_state()};
   findings.excursions = std::move(checker).finish();
   findings.is_settling = is_settling(evidence, disturbances);
   return findings;

@@ -313,5 +313,95 @@ TEST(CarriedEvidence, NamesAnEarlierBreachWhenACheckFails) {
                     "the verdict up to 22000 ms was fail; deadline was breached (lost) by u01.c2 at 100 ms");
 }
 
+TEST(CarriedEvidence, FindsASlowDriftOfAHeldVoltage) {
+  const auto run = make_synchronised_run("", kDurationMs);
+  apply_setpoint(*run, 0, {1, 0, ControlMode::kHold});
+  run->edit_rows<MachineObservation>("u01", 0, kEndMs, [](TimeNs time_ns, MachineObservation& row) {
+    row.voltage_pu = row.twin_voltage_pu = 1 - 0.00025 * to_seconds(time_ns);
+  });
+  const CheckResult result = check_in_windows(*run, {22'030, 32'070, 42'010, kDurationMs});
+  EXPECT_THAT(list_violations(result), ElementsAre("voltage voltage_not_held fail"));
+  EXPECT_EQ(result.get_promise(Promise::kVoltage).violation_count,
+            run->write_and_check().get_promise(Promise::kVoltage).violation_count);
+}
+
+TEST(CarriedEvidence, ComparesWithTheTwinAfterAnOldDoubleFaultWithoutAnEffect) {
+  LongRun run("event = [{at_ms = 900, type = 'pause', target = 'u01.c[12]', duration_ms = 20}]");
+  set_voltage(run, 45'000, 46'000, 1.004, 1.0);
+  EXPECT_THAT(run.list_violations_of_windows(), ElementsAre("voltage twin_deviation fail"));
+}
+
+TEST(CarriedEvidence, KeepsAnOldTripWithinThePremise) {
+  LongRun run;
+  run.edit_rows<MachineObservation>("u01", 900, kEndMs, [](MachineObservation& row) { row.trip_mask = 1; });
+  const CheckResult result = check_in_windows(run, {22'000, 42'000, kDurationMs});
+  EXPECT_EQ(result.recovery, Recovery::kNotRecovered);
+  const std::vector<Violation>& violations = result.get_promise(Promise::kVoltage).violations;
+  ASSERT_EQ(violations.size(), 1);
+  EXPECT_EQ(violations.front().end_ns, from_ms(kDurationMs));
+  EXPECT_EQ(violations.front().message, "tripped by the overvoltage protection");
+}
+
+TEST(CarriedEvidence, VerifiesTheFilesOfOldRecordsAtTheEnd) {
+  LongRun synthetic_run;
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"})
+      synthetic_run.add_complete_record(archive, sensor, 100, 150);
+  }
+  const CheckResult earlier = decode_findings(encode_findings(check_in_windows(synthetic_run, {22'000, 42'000})));
+  StoredRun run(synthetic_run.get_directory());
+  const auto check_last_window = [&] {
+    return extend_result(earlier, run, {from_ms(22'000), from_ms(kDurationMs)}, 1);
+  };
+  EXPECT_EQ(check_last_window().get_promise(Promise::kRecords).verdict, Verdict::kPass);
+
+  const std::filesystem::path path = run.get_directory() / "nodes/archive1/records/u01_s1_100.dat";
+  std::string data = read_file(path);
+  data[24 * 300 + 10] ^= 1;
+  replace_file(path, data);
+  std::filesystem::remove(run.get_directory() / "nodes/archive2/records/u01_s2_100.cfg");
+  const CheckResult result = check_last_window();
+  EXPECT_THAT(list_violations(result), ElementsAre("records false_complete fail"));
+  EXPECT_EQ(result.get_promise(Promise::kRecords).violation_count, 2);
+  EXPECT_EQ(result.records.at(0).path, "nodes/archive2/records/u01_s1_100.cfg");
+  EXPECT_EQ(result.records.at(0).copy_count, 1);
+}
+
+TEST(CarriedEvidence, CountsAPendingRecordThatCompletesAfterTheLongestLeadIn) {
+  LateRecordRun run(
+      "event = [{at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = "
+      "124000}]");
+  run.add_row("u01.c1", 101, RecordObservation{100});
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"}) run.add_complete_record(archive, sensor, 100, 125'000);
+  }
+  const CheckResult result = run.check_windows();
+  EXPECT_EQ(result.get_promise(Promise::kRecords).verdict, Verdict::kPass);
+  EXPECT_EQ(result.metrics.records_pending, 0);
+  EXPECT_EQ(result.metrics.records_complete, 3);
+  EXPECT_EQ(result.records.at(0).copy_count, 2);
+}
+
+TEST(CarriedEvidence, CountsALateCompletionBehindTheListedRecords) {
+  LateRecordRun synthetic_run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 124000}]");
+  synthetic_run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);
+  synthetic_run.add_complete_record("archive1", "u01.s1", 100, 125'000);
+  CheckResult result = check_in_windows(synthetic_run, {122'000});
+  ASSERT_EQ(result.metrics.records_lost, 1);
+  for (Cycle cycle = 200; cycle < 10'200; ++cycle)
+    result.records.push_back(
+        {.sensor = synthetic_run.get_id("u01.s2"), .trigger_cycle = cycle, .stage = RecordStage::kComplete});
+  StoredRun run(synthetic_run.get_directory());
+  for (const int end_ms : {124'000, 126'000})
+    result = extend_result(result, run, {get_next_window_start_ns(result, run.get_plant()), from_ms(end_ms)}, 1);
+  EXPECT_EQ(result.metrics.records_lost, 0);
+}
+
+TEST(CarriedEvidence, CountsARunOfMissesThatOutlastsTheWindow) {
+  LongRun run;
+  run.set_holding("u01.b1", 1000, 49'000);
+  EXPECT_EQ(check_in_windows(run, {22'000, 42'000, kDurationMs}).metrics.max_miss_run.value, 48'000);
+}
+
 }  // namespace
 }  // namespace peerex

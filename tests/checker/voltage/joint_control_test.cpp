@@ -161,5 +161,65 @@ TEST(JointControl, FailsAUnitThatIsSkippedAlthoughItsModePermitsTheRequest) {
   }
 }
 
+void set_limited(SyntheticRun& run, double start_ms, double end_ms) {
+  for (const char* const controller : {"u01.c1", "u02.c1"}) {
+    run.edit_rows<ControllerObservation>(controller, start_ms, end_ms, [](ControllerObservation& row) {
+      row.limiter_mask = get_mask(Limiter::kOverExcitation);
+    });
+  }
+}
+
+TEST(JointControl, NamesALimiterThatKeepsAUnitFromItsHeldVoltage) {
+  // The limiter acts from the start, so that no interval shows the held voltage, or only later.
+  for (const auto& [mode, start_ms] : {std::pair(kHold, 0), {kHold, 6000}, {kOff, 6000}}) {
+    const auto run = make_joint_run(mode, 0);
+    set_station(*run, 0, 1.0);
+    set_limited(*run, start_ms, kEndMs);
+    set_station(*run, start_ms, 0.995);
+    EXPECT_EQ(list_voltage_violations(*run), "");
+    set_station(*run, start_ms, 0.95);
+    EXPECT_EQ(list_voltage_violations(*run), "limited outside") << get_name(mode) << " from " << start_ms;
+  }
+}
+
+TEST(JointControl, KeepsTheHeldVoltageThroughALimitedInterval) {
+  const auto run = make_joint_run(kHold, 0);
+  set_station(*run, 0, 1.0);
+  set_limited(*run, 5900, 6000);
+  set_station(*run, 5950, 1.02);
+  EXPECT_THAT(list_voltage_violations(*run), testing::HasSubstr("voltage_not_held fail"));
+}
+
+TEST(JointControl, JudgesAHeldVoltageNearTheEndOfTheSetpointRange) {
+  const auto run = make_joint_run(kHold, 0);
+  set_station(*run, 0, 1.095);
+  EXPECT_EQ(list_voltage_violations(*run), "");
+  set_station(*run, 6000, 1.08);
+  EXPECT_EQ(list_voltage_violations(*run), "voltage_not_held fail");
+}
+
+TEST(JointControl, JudgesATargetInTheLastPartOfAnInterval) {
+  const auto run = make_synchronised_run("", 5090, 2);
+  set_station(*run, 0, 1.0);
+  apply_setpoint(*run, 0, {1, 1.0, kBusVoltage});
+  EXPECT_EQ(run->write_and_check().get_promise(Promise::kVoltage).verdict, Verdict::kPass);
+  apply_setpoint(*run, 5013, {2, 1.05, kBusVoltage});
+  const CheckResult result = run->write_and_check();
+  EXPECT_EQ(result.get_promise(Promise::kVoltage).verdict, Verdict::kUndecided);
+  EXPECT_EQ(result.joint_control.value_or(JointControlState{}).target_pu, 1.05);
+}
+
+TEST(JointControl, ReportsTheErrorOfTheBusAndListsItsExcuse) {
+  const auto run = make_joint_run(kBusVoltage, 1.0,
+                                  "event = [{at_ms = 3000, type = 'grid_fault', reactance_pu = 1, duration_ms = 100}]");
+  set_station(*run, 0, 1.0);
+  set_station(*run, 3000, 0.92, 0.2);
+  set_station(*run, 3100, 1.0);
+  const CheckResult result = run->write_and_check();
+  EXPECT_NEAR(result.metrics.max_voltage_error_pct.value, 8, 1e-3);
+  ASSERT_EQ(result.excursions.size(), 2);
+  EXPECT_EQ(result.excursions.front().cause, "grid_event");
+}
+
 }  // namespace
 }  // namespace peerex
