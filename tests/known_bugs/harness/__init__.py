@@ -1,0 +1,1 @@
+"""Drivers that the scripts of the known bugs share."""
