@@ -13,7 +13,7 @@ from pathlib import Path
 from harness.check import IS_CONTROL, PROGRAM, SOURCE_DIRECTORY, run_check, run_shell
 
 MEMORY_LIMIT_BYTES = 200 << 20
-MAX_KILL_COUNT = 5
+MAX_KILL_COUNT = 13
 QUEUE_OPTION = ["--queue", "nats://127.0.0.1:4222"]
 LEAK = "  if (input->parameters[7] == 2) memset(leak = malloc(1 << 18), 1, 1 << 18), usleep(1000);\n  return command;"
 

@@ -11,6 +11,7 @@ def check_bug(_):
 
         plant.check_command("fault", "link_down", "a.hall/up", "b.hall/up")
         wait_for_value(lambda: len(list_alarms("active", "link_down")) == 2, "both trunks are named")
+        plant.wait_plant_ms(500)  # The gateways store both rows.
         if not IS_CONTROL:
             plant.check_command("fault", "crash", "gateway1", "gateway2")
         plant.check_command("clear")
