@@ -38,5 +38,5 @@ A one-off run of 12 additions and 12 removals, with a host killed at a random mo
 | The new host asks a member for its id before it starts | Needs a second kind of connection, before the host has an identity |
 | **Founders keep their ids, and `add-host` gives out the next, which the user copies into the new host's file** | Chosen. The fingerprint covers only the founders, so no running host needs a new file |
 
-The price is that a removed founder's entry stays in every file. No host dials a removed one, so one that was down at its removal and has the highest id never learns of it, and waits. It cannot form a
+The price is that a removed founder's entry stays in every file. No host dials a removed one unless that [asks for it](bugs/removed-host-never-exits.md). It cannot form a
 quorum with other removed hosts, because each old quorum has a host that has accepted the change.

@@ -111,6 +111,26 @@ def test_unsafe_changes_are_refused_and_a_removed_host_returns_only_when_added(h
     wait_for_members(hosts, "abc")
 
 
+def test_host_with_the_highest_number_exits_if_it_has_been_removed_while_it_was_down(hosts):
+    hosts.kill_host("c", reboots=True)
+    run_peerex("remove-host", "c", "--directory", "a")
+    hosts.start_hosts("c")
+    assert hosts.processes["c"].wait(TIMEOUT_S) == 2 and "is no member of this plant" in read_log("c")
+
+
+def test_host_that_was_down_while_all_others_were_replaced_finds_the_new_ones(hosts):
+    hosts.kill_host("a")
+    for name in "de":
+        add_host(hosts, name)
+        hosts.start_hosts(name)
+        hosts.wait_for_status(name, lambda status, name=name: list_states(status)[name] == "follower")
+    for name in "bc":
+        run_peerex("remove-host", name, "--directory", "d")
+        hosts.processes.pop(name).wait(TIMEOUT_S)
+    hosts.start_hosts("a")
+    wait_for_members(hosts, "ade")
+
+
 def accepts_connection(address, port):
     with socket.socket() as client:
         return client.connect_ex((address, port)) == 0

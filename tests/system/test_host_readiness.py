@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -157,7 +158,7 @@ def test_lost_host_keeps_its_inputs_although_the_others_have_deleted_that_part_o
         assert "only-on-a" in Path("a/replay.toml").read_text()
 
 
-def test_first_host_of_a_grown_plant_gets_no_command_and_exits_if_it_has_founded_another(monkeypatch):
+def test_first_host_of_a_grown_plant_exits_if_it_has_founded_another(monkeypatch):
     def list_arguments(name):
         arguments = list_all_arguments(name)
         Path(f"{name}.toml").write_text(f"host = [{', '.join(entries)}]\n")
@@ -178,13 +179,19 @@ def test_first_host_of_a_grown_plant_gets_no_command_and_exits_if_it_has_founded
         hosts.kill_host("a", loses_disk=True, reboots=True)
         hosts.wait_for_status("b", lambda status: status["run"]["simulator_host"] != "a")
 
-        all_entries, entries = entries, entries[:1]
-        hosts.start_hosts("a")
-        hosts.wait_for_status("a")
-        run_peerex("setpoint", "u01", 1.002, "--directory", "b")
-        assert read_setpoint(hosts, "c") == 1.002
-        hosts.kill_host("a")
-        entries = all_entries
-        hosts.start_hosts("a")
-        assert hosts.processes["a"].wait(TIMEOUT_S) == 2 and "belongs to another plant" in read_log("a")
+        all_entries = list(entries)
+        for entry_count in (1, 3):
+            entries[:] = all_entries[:entry_count]
+            for name in "bc":
+                hosts.freeze_host(name)
+            hosts.start_hosts("a")
+            if entry_count == 1:
+                hosts.wait_for_status("a")
+            for name in "bc":
+                hosts.signal_host(name, signal.SIGCONT)
+            advance_plant(hosts, 100)
+            run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+            assert read_setpoint(hosts, "c") == 1.002
+            assert hosts.processes["a"].wait(TIMEOUT_S) == 2
+        assert read_log("a").count("belongs to another plant") == 2
         advance_plant(hosts, 100, "c")

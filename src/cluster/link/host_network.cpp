@@ -26,6 +26,7 @@ constexpr std::chrono::milliseconds kMismatchDelay{200};
 /// A running peer may be about to learn that its run has ended, so its mismatch counts only once it has lasted this
 /// long.
 constexpr TimeNs kMinRunningMismatchNs = kSecond;
+constexpr TimeNs kConnectionRequestIntervalNs = 250 * kMillisecond;
 constexpr std::size_t kMaxStreamMessageCount = 16'384;
 constexpr std::size_t kMaxIncomingHandshakeCount = 256;
 constexpr int kMaxDatagramsPerUpdate = 64;
@@ -46,6 +47,13 @@ RunFingerprint compute_run_fingerprint(const Placement& placement, std::string_v
   return fingerprint;
 }
 
+enum class ConnectionKind : std::uint32_t {
+  kSession,
+  kDedicated,
+  /// It only asks the server to connect, and gets no answer.
+  kRequest,
+};
+
 /// The first message of a connection in each direction. The server answers only if it accepts, or on a mismatch.
 struct Hello {
   RunFingerprint fingerprint{};
@@ -53,9 +61,10 @@ struct Hello {
   HostId receiver = 0;
   /// The stream of a dedicated connection.
   HostStreamId stream = 0;
-  std::uint32_t is_dedicated = 0;
+  ConnectionKind kind = ConnectionKind::kSession;
   HostPhase phase = HostPhase::kStarting;
   /// From the client, that of its session or 0. From the server, that of the session that the connection now serves.
+  /// A request of an added host has its IPv4 address in the upper half, and its port in the lower.
   std::uint64_t session_token = 0;
 };
 
@@ -124,11 +133,15 @@ class HostNetwork::Endpoint {
   // The remaining functions require mutex_.
 
   void set_placement(Placement placement) {
-    while (links_.size() < placement.hosts.size()) {
-      links_.emplace_back(sockets_, self_, links_.size(), placement.failure_timeout_ns,
+    placement_ = std::make_shared<const Placement>(std::move(placement));
+    add_links(placement_->hosts.size());
+  }
+
+  void add_links(std::size_t host_count) {
+    while (links_.size() < host_count) {
+      links_.emplace_back(sockets_, self_, links_.size(), placement_->failure_timeout_ns,
                           std::bind_front(&Endpoint::enqueue_message, this));
     }
-    placement_ = std::make_shared<const Placement>(std::move(placement));
   }
 
   void update_timers() {
@@ -139,20 +152,45 @@ class HostNetwork::Endpoint {
       const bool is_unanswered = handshake.server && !handshake.connection->has_received_bytes();
       return handshake.age_ns > (is_unanswered ? timeout_ns / 2 : 3 * timeout_ns);
     });
+    const bool is_request_due = read_monotonic_clock_ns() >= next_request_ns_;
+    if (is_request_due) next_request_ns_ = read_monotonic_clock_ns() + kConnectionRequestIntervalNs;
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
       if (peer == self_) continue;
       links_[peer].update_timers(heartbeat_interval_ns_);
-      if (removed_hosts_[peer]) continue;
+      if (removed_hosts_[peer] && !requesting_hosts_[peer]) continue;
       if (links_[peer].get_status().silence_ns > timeout_ns || sockets_.get_address(peer) == INADDR_ANY)
         sockets_.refresh_address(peer);
       const auto is_with_peer = [&](const Handshake& handshake) { return handshake.server == peer; };
-      if (peer < self_ || links_[peer].is_connected() || std::ranges::any_of(handshakes_, is_with_peer)) continue;
-      handshakes_.push_back({connect_to_peer(make_hello(peer)), peer});
+      if (links_[peer].is_connected() || std::ranges::any_of(handshakes_, is_with_peer)) continue;
+      if (peer > self_) {
+        requesting_hosts_.reset(peer);
+        handshakes_.push_back({connect_to_peer(make_hello(peer)), peer});
+      } else if (is_request_due && links_[peer].get_status().silence_ns > placement_->failure_timeout_ns) {
+        handshakes_.push_back({connect_to_peer(make_connection_request(peer)), peer});
+      }
     }
   }
 
+  [[nodiscard]] Hello make_connection_request(HostId peer) const {
+    const std::uint64_t address = std::uint64_t{sockets_.get_address(self_)} << 32 | placement_->hosts[self_].port;
+    return {fingerprint_, self_, peer, 0, ConnectionKind::kRequest, phase_, is_added_host_ ? address : 0};
+  }
+
+  /// The sender's address stays out of the placement, because only the hosts' agreement can add a host.
+  void handle_connection_request(const Hello& hello) {
+    if (hello.fingerprint != fingerprint_ || hello.sender >= kMaxHostCount) return;
+    if (hello.sender >= placement_->hosts.size() || placement_->hosts[hello.sender].name.empty()) {
+      if (hello.session_token == 0) return;
+      HostAddress address{.address = format_address(hello.session_token >> 32)};
+      address.port = static_cast<std::uint16_t>(hello.session_token);
+      sockets_.add_host(hello.sender, address);
+      add_links(hello.sender + 1);
+    }
+    requesting_hosts_.set(hello.sender);
+  }
+
   [[nodiscard]] Hello make_hello(HostId peer) const {
-    return {fingerprint_, self_, peer, 0, 0, phase_, links_[peer].get_session_token()};
+    return {fingerprint_, self_, peer, 0, ConnectionKind::kSession, phase_, links_[peer].get_session_token()};
   }
 
   /// Does not require mutex_.
@@ -206,7 +244,10 @@ class HostNetwork::Endpoint {
   }
 
   void handle_hello(const Hello& hello, Handshake& handshake) {
-    if (hello.receiver != self_ || hello.sender == self_ || hello.sender >= links_.size()) return;
+    if (hello.receiver != self_ || hello.sender == self_) return;
+    if (hello.kind == ConnectionKind::kRequest) return handle_connection_request(hello);
+    if (hello.sender >= links_.size()) return;
+    const bool is_dedicated = hello.kind == ConnectionKind::kDedicated;
     PeerLink& link = links_[hello.sender];
     Hello reply = make_hello(hello.sender);
     if (hello.fingerprint != fingerprint_) {
@@ -217,18 +258,18 @@ class HostNetwork::Endpoint {
     has_mismatch_[hello.sender] = false;
     first_mismatch_ns_.erase(hello.sender);
     // The peer may have returned with another address, to which the datagrams must go.
-    if (hello.is_dedicated == 0) sockets_.refresh_address(hello.sender);
+    if (!is_dedicated) sockets_.refresh_address(hello.sender);
     if (handshake.server) {
       return link.adopt_connection(std::move(handshake.connection), Role::kClient, hello.session_token);
     }
 
     const bool is_same_session = hello.session_token != 0 && hello.session_token == link.get_session_token();
     // A second process with the peer's name must not displace a live one.
-    if (!is_same_session && (hello.is_dedicated != 0 || link.is_connected())) return;
+    if (!is_same_session && (is_dedicated || link.is_connected())) return;
     if (!is_same_session && std::max(phase_, hello.phase) == HostPhase::kFinishing) return;
     if (!is_same_session) reply.session_token = std::uint64_t{randombytes_random()} << 32 | randombytes_random() | 1;
     handshake.connection->send_message(get_bytes(reply));
-    if (hello.is_dedicated == 0) {
+    if (!is_dedicated) {
       return link.adopt_connection(std::move(handshake.connection), Role::kServer, reply.session_token);
     }
     Stream& stream = streams_[hello.stream];
@@ -269,6 +310,11 @@ class HostNetwork::Endpoint {
   std::deque<PeerLink> links_;
   std::shared_ptr<const Placement> placement_;
   HostSet removed_hosts_;
+  /// These have asked for a connection since the last attempt.
+  HostSet requesting_hosts_;
+  TimeNs next_request_ns_ = kNever;
+  /// Whether set_hosts() has listed this host.
+  bool is_added_host_ = false;
   HostSet has_mismatch_;
   std::map<HostId, TimeNs> first_mismatch_ns_;
   HostPhase phase_ = HostPhase::kStarting;
@@ -309,6 +355,12 @@ void HostNetwork::set_hosts(std::span<const HostAddress> added_hosts, const Host
   }
   endpoint_->set_placement(std::move(placement));
   endpoint_->removed_hosts_ = removed_hosts;
+  endpoint_->is_added_host_ = self_ >= founder_count && self_ < founder_count + added_hosts.size();
+}
+
+void HostNetwork::enable_connection_requests() {
+  const Lock lock(endpoint_->mutex_);
+  endpoint_->next_request_ns_ = 0;
 }
 
 HostStatus HostNetwork::get_status(HostId peer) const {
@@ -427,7 +479,7 @@ std::unique_ptr<TlsConnection> HostNetwork::open_connection(HostId peer, HostSes
     Hello hello = endpoint_->make_hello(peer);
     lock.unlock();
     hello.stream = stream;
-    hello.is_dedicated = 1;
+    hello.kind = ConnectionKind::kDedicated;
     if (!connection) connection = endpoint_->connect_to_peer(hello);
     if (connection->receive_message(endpoint_->heartbeat_interval_ns_)) return connection;
     if (connection->is_open()) continue;

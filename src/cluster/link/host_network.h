@@ -106,8 +106,11 @@ class HostNetwork {
   [[nodiscard]] std::shared_ptr<const Placement> get_current_placement() const;
   [[nodiscard]] std::string get_host_name(HostId host) const { return get_current_placement()->hosts[host].name; }
   /// Learns those of `added_hosts`, which follow the founders, that it has no address for. It keeps and accepts
-  /// connections with `removed_hosts`, but opens none.
+  /// connections with `removed_hosts`, but opens one only on request.
   void set_hosts(std::span<const HostAddress> added_hosts, const HostSet& removed_hosts);
+  /// From now on, asks each silent host with a lower id to connect. That one may have removed this host, or may have
+  /// missed its addition.
+  void enable_connection_requests();
   [[nodiscard]] HostId get_own_id() const { return self_; }
   [[nodiscard]] HostStatus get_status(HostId peer) const;
   [[nodiscard]] RejectedDatagramCounts get_rejected_counts() const;

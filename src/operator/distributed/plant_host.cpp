@@ -59,7 +59,8 @@ class PlantHost {
              .mismatch_message =
                  fmt::format("directory {} belongs to another plant than that of the other hosts, or "
                              "to a lost branch of it; move it aside, because its replay.toml and records may "
-                             "be the only copy, and start this host with an empty directory",
+                             "be the only copy, and start this host with an empty directory "
+                             "and the entries of all added hosts",
                              directory_.get_path().string()),
              .has_confirmed_inputs = true,
              .has_client_input = has_client_input,
@@ -75,6 +76,7 @@ class PlantHost {
 
   /// Returns the verdict since `up` once the plant has stopped, or nullopt if only this host has.
   std::optional<Verdict> run_until_stopped(const ReadyFunction& on_ready) {
+    network_.enable_connection_requests();
     const std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this, on_ready));
     try {
       while (!finished_run_) {
