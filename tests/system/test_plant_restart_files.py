@@ -208,12 +208,16 @@ def test_override_has_the_same_effect_on_stored_globs(assignment):
     assert results[0] == results[1] != run_peerex("show", source).stdout
 
 
-@pytest.mark.parametrize("glob, assignment", [("u0[1-3]", "plant.unit_count=6"), ("*", "generator.setpoint_pu=0.99")])
-def test_glob_of_all_present_units_stays_a_glob(glob, assignment):
+@pytest.mark.parametrize("glob", ["u0[1-3]", "*"])
+def test_glob_of_all_present_units_stays_a_glob(glob):
     source = write_scenario(f'plant.unit_count = 2\nunit."{glob}".generator.setpoint_pu = 1.01')
     stored = write_scenario(run_peerex("show", source).stdout, "stored.toml")
-    results = [run_peerex("show", path, "--set", assignment).stdout for path in (source, stored)]
+    results = [run_peerex("show", path, "--set", "plant.unit_count=6").stdout for path in (source, stored)]
     assert results[0] == results[1]
+    # The glob hides a plant-wide value in both files.
+    for path in (source, stored):
+        result = run_peerex("show", path, "--set", "generator.setpoint_pu=0.99", expected_status=2)
+        assert "has no effect" in result.stderr
 
 
 @pytest.mark.parametrize("key, stored_value, new_value", [
