@@ -179,9 +179,16 @@ void DirectoryChange::remove_tree(const fs::path& path) {
   if (!is_present(root_ / path)) return;
   entries_[path] = {is_directory(root_ / path) ? kRemoveDirectory : kRemoveFile};
   if (entries_[path].action == kRemoveFile) return;
-  const FileTree tree = list_tree(root_ / path);
+  FileTree tree = list_tree(root_ / path);
   for (const fs::path& directory : tree.directories) entries_[path / directory] = {kRemoveDirectory};
   for (const fs::path& file : tree.files) entries_[path / file] = {kRemoveFile};
+  // A FIFO that stays would block whoever next writes a file of its name.
+  tree.directories.emplace_back();
+  for (const fs::path& directory : tree.directories) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(root_ / path / directory)) {
+      if (entry.is_other()) entries_[path / directory / entry.path().filename()] = {kRemoveFile};
+    }
+  }
 }
 
 void DirectoryChange::prepare() {
