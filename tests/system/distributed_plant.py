@@ -103,7 +103,8 @@ class Hosts:
         """Deletes the checksums by which host `name` verifies its disk, as a reboot of its machine does."""
         for identifier in self.plant_identifiers:
             for path in Path("/dev/shm").glob(f"peerex-{identifier:016x}-{name}-*"):
-                path.unlink()
+                # Tests that start from one fixture have the same identifier.
+                path.unlink(missing_ok=True)
 
     def read_token(self, name: str) -> str:
         path = Path(name, "operator/token")

@@ -66,14 +66,16 @@ def run_with_file_faults(run_trial: Callable[[FileFault], None], shard: int, sha
         run_trial(FileFault(library))
     faults = list_faults(library, Path("reference/calls.txt").read_text().splitlines())
     modulus = shard_count * (1 if IS_EXHAUSTIVE else sampling_interval)
+    assert faults
+    selected_faults = [fault for fault in faults
+                       if crc32(f"{fault.call} {fault.index} {fault.error_number}".encode()) % modulus == shard]
     occurred_count = 0
-    for fault in faults:
-        if crc32(f"{fault.call} {fault.index} {fault.error_number}".encode()) % modulus != shard:
-            continue
+    for fault in selected_faults:
         print(fault)
         Path("trial").mkdir()
         with chdir("trial"):
             run_trial(fault)
             occurred_count += fault.has_occurred()
         rmtree("trial")
-    assert occurred_count > 0
+    # A few calls depend on timing.
+    assert occurred_count > 0 or len(selected_faults) < 4

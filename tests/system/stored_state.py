@@ -114,7 +114,7 @@ def verify_stored_files(directory: object) -> None:
     if paths:
         lines = subprocess.check_output(["xxh128sum", *paths], text=True).splitlines()
         assert [line[:32] for line in lines] == [path.name for path in paths]
-    node_files = [path for pattern in ("nodes/*/*", "nodes/*/*/*", "operator/ended/*/nodes/*/records/*")
+    node_files = [path for pattern in ("nodes/*/*", "nodes/*/*/*")
                   for path in root.glob(pattern) if not path.is_dir()]
     assert not [path for path in node_files if path.is_symlink() or path.name.startswith(".")]
     assert len({(path.stat().st_dev, path.stat().st_ino) for path in node_files}) == len(node_files)

@@ -1,5 +1,6 @@
 """`peerex up --placement`: checkpoints, new runs and upgrades keep a plant's data, on any layout of its disks."""
 
+import errno
 import os
 import shutil
 import subprocess
@@ -14,7 +15,7 @@ from distributed_plant import (SHARES, SHARES_WITHOUT_RACKS, TIMEOUT_S, damage_f
 from file_faults import FileFault
 from namespaces import require_namespace
 from program import build_library, run_peerex, wait_until
-from running_plant import start_plant
+from running_plant import SMALL_PLANT, start_plant
 from stored_state import (RECORDS_PER_TRIGGER, TINY_PLANT, add_records, check_all_hosts, check_content, fill_plant,
                           has_saved_checkpoint, read_content, read_host_content, start_all_hosts, unpack_fixture,
                           verify_stored_files)
@@ -59,6 +60,16 @@ def test_plant_of_release_0_4_0_opens_whole():
         check_content(read_content(f"http://127.0.0.1:{plant.http_port}", token), expected)
         plant.run_command("down")
     verify_stored_files("plant")
+
+
+def test_plant_starts_again_if_its_replay_cannot_be_linked(monkeypatch):
+    unpack_fixture("plant_of_release_0_4_0")
+    fault = FileFault(build_library("file_fault.c"), "linkat operator/previous/replay.toml", 0, errno.EPERM)
+    replay = Path("plant/replay.toml").read_bytes()
+    for name, value in fault.make_environment("plant").items():
+        monkeypatch.setenv(name, value)
+    with start_plant(*TINY_PLANT):
+        assert fault.has_occurred() and Path("plant/operator/previous/replay.toml").read_bytes() == replay
 
 
 def test_hosts_of_release_0_4_0_open_whole_and_their_archives_are_separated(hosts):
@@ -195,6 +206,18 @@ def test_directory_that_the_plant_has_not_merged_is_refused(kind):
     assert not Path("c/operator/replication").exists()
 
 
+@pytest.mark.parametrize("names", ["c", "bc", "abc"])
+def test_user_that_is_removed_after_a_restore_stays_removed(hosts, names):
+    restore_fixture("a")
+    for name in "bc":
+        run_peerex("restore", "plant.tar.zst", "--directory", name)
+    for name in names:
+        run_peerex("user", "remove", "ada", "--directory", name)
+    start_all_hosts(hosts)
+    for name in "abc":
+        assert "ada" not in run_peerex("user", "list", "--directory", name).stdout
+
+
 def test_host_that_has_kept_only_its_nodes_joins_and_keeps_them(hosts):
     token, expected = unpack_fixture("hosts_of_release_0_4_0")
     start_all_hosts(hosts)
@@ -214,7 +237,9 @@ def test_records_of_ended_runs_reach_every_host(hosts):
     with start_plant(*TINY_PLANT) as plant:
         plant.run_command("snapshot", "save", "before")
         add_records("plant")
-        plant.run_command("snapshot", "restore", "before")
+        plant.run_command("snapshot", "save", "after")
+        for name in ("after", "before"):
+            plant.run_command("snapshot", "restore", name)
         expected = read_content(f"http://127.0.0.1:{plant.http_port}", plant.token)["records"]
         plant.run_command("backup", "plant.tar.zst")
     assert len(expected) == RECORDS_PER_TRIGGER
@@ -226,6 +251,24 @@ def test_records_of_ended_runs_reach_every_host(hosts):
     run_peerex("setpoint", "u01", 1.002, "--directory", "b")
     for name in "abc":
         assert read_host_content(hosts, name, hosts.read_token(name))["records"] == expected
+        paths = list(Path(name).glob("operator/ended/*/nodes/*/records/*.dat"))
+        assert len(paths) == 4 * RECORDS_PER_TRIGGER
+        assert len({path.stat().st_ino for path in paths}) == 2 * RECORDS_PER_TRIGGER
+
+
+def test_host_that_joins_in_mid_run_gets_the_disks_of_absent_units(hosts):
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u02", 1.003)
+        plant.run_command("down")
+    run_peerex("backup", "plant.tar.zst", "--directory", "plant")
+    run_peerex("restore", "plant.tar.zst", "--directory", "a")
+    store = Path("a/nodes/u02.c1/setpoint.store").read_bytes()
+    start_all_hosts(hosts)
+    wait_until(lambda: all(map(has_saved_checkpoint, "abc")), TIMEOUT_S)
+    hosts.kill_host("a", loses_disk=True)
+    start_all_hosts_again(hosts, "a")
+    stop_and_verify(hosts)
+    assert Path("a/nodes/u02.c1/setpoint.store").read_bytes() == store
 
 
 def move_to_volumes(paths, kind, volume):
@@ -249,7 +292,7 @@ def check_volumes(paths, volume):
 def check_runs_on_volumes(kind, volume):
     """Each host has another layout."""
     paths = [Path(path) for path in ("a/nodes", "b/nodes/archive1", "b/nodes/archive2", "b/nodes/u01.c1",
-                                     "c/nodes/archive2")]
+                                     "c/nodes/archive2", "c/operator/audit")]
     move_to_volumes(paths, kind, volume)
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
         hosts.plant_arguments = TINY_PLANT

@@ -162,7 +162,13 @@ std::optional<RunSource> LegacyShare::collect_shares() {
       throw InputError("host {} has a restored plant, so each other host needs the same backup or an empty directory",
                        placement.hosts[restored->first].name);
     }
-    const HostId source = lists->contains(host_.get_own_id()) ? host_.get_own_id() : restored->first;
+    // `peerex user` can have changed each copy since.
+    FileLists audit_lists = *lists;
+    for (auto& [host, names] : audit_lists)
+      std::erase_if(names, [](const std::string& name) { return !name.starts_with("operator/audit/"); });
+    const auto audit_logs = fetch_shares(audit_lists);
+    if (!audit_logs) return std::nullopt;
+    const HostId source = select_restored_copy(*audit_logs, placement);
     std::erase_if(*lists, [&](const auto& entry) { return entry.first != source; });
   }
   const auto shares = fetch_shares(*lists);
@@ -214,8 +220,9 @@ void LegacyShare::remove_preserved_share() {
   if (!is_preserved()) return;
   const std::scoped_lock lock(mutex_);
   const std::vector<std::string> names = list_files();
-  if (!names.empty() && !parse_share_checksums(try_read_file(directory.get_state_directory() / kShareListName))
-                             .contains(compute_share_checksum(get_share(), names)))
+  if (!names.empty() && std::ranges::count(names, kInterruptedMarkerPath) == 0 &&
+      !parse_share_checksums(try_read_file(directory.get_state_directory() / kShareListName))
+           .contains(compute_share_checksum(get_share(), names)))
     return;
   DirectoryChange change(directory.get_path());
   change.remove_tree(kPreservedPath);
@@ -242,9 +249,7 @@ std::optional<PlantDirectory> LegacyShare::collect_interrupted_run(const HostSet
   if (!lists || !std::ranges::all_of(*lists, has_marker)) return std::nullopt;
   const auto shares = fetch_shares(*lists);
   if (!shares) return std::nullopt;
-  PlantDirectory newest = select_newest_replica(*shares, host_.get_scenario().plant);
-  replace_file(newest.get_state_directory() / kShareListName, format_share_checksums(*shares, *lists));
-  return newest;
+  return select_newest_replica(*shares, host_.get_scenario().plant);
 }
 
 }  // namespace peerex

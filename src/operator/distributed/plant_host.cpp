@@ -238,6 +238,8 @@ class PlantHost {
     replication_.fetch_checkpoint(0, exit_request_.get_token());
     const RunEnd end{start.number, store.find_checkpoint().value().log_index,
                      combine_verdicts(start.earlier_verdict, Verdict::kNoVerdict)};
+    // The others may have ended the run without this host.
+    if (replication_.yield_station(0)) return false;
     const Epoch epoch = replication_.find_own_epoch(0);
     if (epoch == 0 || !has_repaired_inputs(*store.get_manifest()) || may_have_later_run(end)) return false;
     return start_run(epoch, [&]() -> std::optional<RunSource> {

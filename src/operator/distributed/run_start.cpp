@@ -1,6 +1,7 @@
 #include "operator/distributed/run_start.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "checkpoint/checkpoint_format.h"
 #include "core/directory_change.h"
@@ -111,12 +112,51 @@ void validate_checkpoint(const CheckpointStore& store, const Scenario& scenario)
   }
 }
 
-/// Gives the directory the ended runs of its initial state, and with `loads_nodes` exactly its disks.
-void load_initial_files(const PlantDirectory& directory, const PlantConfig& plant, bool loads_nodes) {
-  const PlantDirectory initial_state = get_initial_state(directory);
+/// Adds the ended runs of the initial state to the directory's. Most records are in each later run too, so the runs
+/// share the file of a record, but the archives do not.
+void load_ended_runs(const PlantDirectory& directory) {
+  const fs::path source = get_initial_state(directory).get_path() / kEndedRunsPath;
+  const fs::path destination = directory.get_path() / kEndedRunsPath;
+  const std::vector<fs::path> paths = list_tree(source).files;
+  if (paths.empty()) return;
+  // By the path within a run: the last one that has a file of its own.
+  std::map<fs::path, fs::path> copied_paths;
+  std::vector<std::pair<fs::path, fs::path>> links;
+  DirectoryChange copies(directory.get_path());
+  for (const fs::path& path : paths) {
+    const std::string content = read_file(source / path);
+    fs::path& copied_path = copied_paths[path.lexically_relative(*path.begin())];
+    const bool is_current = try_read_redundant_file(destination / path) == content;
+    if (!copied_path.empty() && read_file(source / copied_path) == content) {
+      if (!is_current) links.emplace_back(copied_path, path);
+      continue;
+    }
+    copied_path = path;
+    if (!is_current) copies.copy_file(source / path, kEndedRunsPath / path);
+  }
+  copies.commit();
   DirectoryChange change(directory.get_path());
-  change.copy_tree(initial_state.get_path() / kEndedRunsPath, kEndedRunsPath);
-  if (loads_nodes) load_initial_disks(directory, plant, change);
+  for (const auto& [target, path] : links) change.link_file(destination / target, kEndedRunsPath / path);
+  change.commit();
+}
+
+/// With `loads_all`, gives the directory exactly the disks of its initial state. Otherwise it gives only those of the
+/// nodes that `plant` lacks, which no later checkpoint has.
+void load_initial_files(const PlantDirectory& directory, const PlantConfig& plant, bool loads_all) {
+  const PlantDirectory initial_state = get_initial_state(directory);
+  load_ended_runs(directory);
+  DirectoryChange change(directory.get_path());
+  if (loads_all) {
+    load_initial_disks(directory, plant, change);
+  } else {
+    std::set<fs::path> names;
+    for (const fs::path& path : list_run_files(initial_state.get_path() / "nodes")) names.insert(path.filename());
+    for (int node = 0; node < plant.layout.get_node_count(); ++node) names.erase(plant.layout.get_node_name(node));
+    for (const fs::path& name : names) {
+      change.remove_tree("nodes" / name);
+      change.copy_tree(initial_state.get_path() / "nodes" / name, "nodes" / name);
+    }
+  }
   if (const fs::path path = initial_state.get_request_ids_path(); exists(path))
     change.copy_file(path, path.lexically_relative(initial_state.get_path()));
   change.commit();

@@ -6,6 +6,7 @@
 #include "core/file_tree.h"
 #include "nodes/sensor/recorder.h"
 #include "operator/audit/audit_format.h"
+#include "operator/audit/audit_state.h"
 #include "operator/runner/cycle_marker.h"
 #include "operator/runner/initial_state.h"
 #include "operator/service/unarchived_index.h"
@@ -191,6 +192,28 @@ RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDi
   mark_cycle_limit(directory, cycle_limit);
   return {.number = state["runs"].empty() ? 0 : state["runs"].back().at("number").get<std::uint64_t>(),
           .verdict = get_unreported_verdict(state)};
+}
+
+HostId select_restored_copy(const std::map<HostId, PlantDirectory>& copies, const Placement& placement) {
+  std::map<HostId, std::string> logs;
+  for (const auto& [host, copy] : copies) {
+    std::string& log = logs[host];
+    for (const std::uint64_t number : list_audit_segments(copy)) log += read_file(get_audit_segment_path(copy, number));
+  }
+  const auto read_users = [&](HostId host) {
+    AuditState state;
+    state.read_changes(copies.at(host));
+    return state.get_users();
+  };
+  const auto longest = std::ranges::max_element(logs, {}, [](const auto& entry) { return entry.second.size(); });
+  for (const auto& [host, log] : logs) {
+    if (longest->second.starts_with(log) || read_users(host) == read_users(longest->first)) continue;
+    throw InputError(
+        "the users of hosts {} and {} have been changed differently since their restore; restore the backup "
+        "again, and change its users on one host",
+        placement.hosts[host].name, placement.hosts[longest->first].name);
+  }
+  return longest->first;
 }
 
 PlantDirectory select_newest_replica(const std::map<HostId, PlantDirectory>& replicas, const PlantConfig& plant) {

@@ -22,6 +22,10 @@ namespace peerex {
 [[nodiscard]] RunEnd merge_shares(const std::map<HostId, PlantDirectory>& shares, const HostDirectory& host,
                                   const PlantDirectory& directory);
 
+/// Of the `copies` of one backup, returns the host of the one with the latest changes of users. Throws InputError if
+/// each of two has a change that the other lacks.
+[[nodiscard]] HostId select_restored_copy(const std::map<HostId, PlantDirectory>& copies, const Placement& placement);
+
 /// Of the replicas of one run, returns the one that has applied the most inputs.
 [[nodiscard]] PlantDirectory select_newest_replica(const std::map<HostId, PlantDirectory>& replicas,
                                                    const PlantConfig& plant);
