@@ -18,7 +18,7 @@ static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEviden
                   sizeof(CarriedEvidence::LastFiring) == 80 && sizeof(ArchiveReport) == 48 &&
                   sizeof(CarriedEvidence::RecordLocation) == 16 && sizeof(CarriedEvidence::RecordChecksum) == 32 &&
                   sizeof(VoltageState) == 568 && sizeof(CarriedEvidence::FileChecksum) == 16 &&
-                  sizeof(TraceState) == 128 && sizeof(TraceInterval) == 32 && sizeof(JointEnvelopeState) == 56 &&
+                  sizeof(TraceState) == 128 && sizeof(TraceInterval) == 32 && sizeof(JointEnvelopeState) == 88 &&
                   sizeof(CarriedEvidence::MissCount) == 24,
               "kFindingsFormatVersion must change too");
 

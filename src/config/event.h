@@ -68,9 +68,18 @@ constexpr auto get_enum_names(FaultKind) {
 
 /// Whether a client may send its request id again. kListed: only if another event of the scenario has it.
 /// kImpossible: the client does not learn its request id, as with Modbus.
-enum class RetryPolicy : std::uint8_t { kListed, kNone, kPossible, kImpossible, kFirst, kRetry, kAbandoned };
+enum class RetryPolicy : std::uint8_t {
+  kListed,
+  kNone,
+  kPossible,
+  kImpossible,
+  kFirst,
+  kRetry,
+  kAbandoned,
+  kConditional
+};
 constexpr auto get_enum_names(RetryPolicy) {
-  return make_names("listed", "none", "possible", "impossible", "first", "retry", "abandoned");
+  return make_names("listed", "none", "possible", "impossible", "first", "retry", "abandoned", "conditional");
 }
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;

@@ -35,12 +35,13 @@ JointCoordinator::JointCoordinator(const PlantConfig& plant) {
   }
 }
 
-std::optional<JointOrder> JointCoordinator::compute_order(std::span<const JointUnit> units) const {
+std::optional<JointOrder> JointCoordinator::compute_order(std::span<const JointUnit> units, Setpoint target) const {
   std::optional<JointOrder> order;
   bool has_free_unit = false;
   for (const JointUnit& unit : units) {
     if (!is_joint(unit.setpoint.mode)) continue;
-    if (!order || unit.setpoint.version > order->target.version) order = JointOrder{unit.setpoint};
+    raise_station_target(target, unit.setpoint);
+    order = JointOrder{target};
     has_free_unit |= is_connected(unit) && !unit.is_limited;
   }
   if (!order) return order;

@@ -13,9 +13,9 @@
 
 namespace peerex {
 
-/// What each unit in a joint mode follows. It is a function of the units' present values, so it has no state to lose.
+/// What each unit in a joint mode follows.
 struct JointOrder {
-  /// The newest setpoint of any unit in a joint mode.
+  /// See raise_station_target().
   Setpoint target;
   /// The reactive power that each unit should have, in pu of its own rating.
   double loading_pu = 0;
@@ -57,7 +57,8 @@ class JointCoordinator {
   explicit JointCoordinator(const PlantConfig& plant);
 
   /// `units` is indexed by UnitId. Returns nullopt if no unit is in a joint mode. O(unit count).
-  [[nodiscard]] std::optional<JointOrder> compute_order(std::span<const JointUnit> units) const;
+  /// `target` is the station's as known before; a newer setpoint in `units` replaces it.
+  [[nodiscard]] std::optional<JointOrder> compute_order(std::span<const JointUnit> units, Setpoint target = {}) const;
   /// Returns the median of the connected units' estimates, or NaN without any.
   [[nodiscard]] double measure_bus_voltage_pu(std::span<const JointUnit> units) const;
   /// Returns the reactive power at the bus, in pu of the station's rating. An unknown unit counts with `default_pu`.

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 
 #include "core/identifiers.h"
 
@@ -39,8 +40,9 @@ constexpr auto get_enum_names(StationMode) { return make_names("bus_voltage", "r
   return std::array{ControlMode::kBusVoltage, ControlMode::kStationReactivePower,
                     ControlMode::kHold}[static_cast<std::size_t>(mode)];
 }
-/// Requires a joint mode.
+/// Requires is_station_mode().
 [[nodiscard]] constexpr StationMode get_station_mode(ControlMode mode) {
+  if (mode == ControlMode::kHold) return StationMode::kOff;
   return mode == ControlMode::kBusVoltage ? StationMode::kBusVoltage : StationMode::kReactivePower;
 }
 
@@ -55,6 +57,19 @@ struct Setpoint {
   bool operator==(const Setpoint&) const = default;
 };
 
+/// The station's target is the newest setpoint in a joint mode that any unit has had, or has version 0. Replaces
+/// `target` if `setpoint` is a newer one, and returns whether it is. Different units can have equal versions.
+constexpr bool raise_station_target(Setpoint& target, const Setpoint& setpoint) {
+  const auto get_rank = [](const Setpoint& other) { return std::tuple(other.version, other.mode, other.value_pu); };
+  if (!is_joint(setpoint.mode) || get_rank(setpoint) <= get_rank(target)) return false;
+  target = setpoint;
+  return true;
+}
+
+[[nodiscard]] constexpr bool have_equal_content(const Setpoint& first, const Setpoint& second) {
+  return first.mode == second.mode && first.value_pu == second.value_pu;
+}
+
 /// What a client guarantees about the other attempts of its request, which is a request id with a mode and a value.
 enum class AttemptKind : std::uint8_t {
   kRetriable,      ///< Nothing. Histories of format versions 1 and 2 also have the value 1 for this.
@@ -64,10 +79,15 @@ enum class AttemptKind : std::uint8_t {
   kFirst = 5,      ///< No earlier attempt with this request id has written anything. Retries may follow.
   kRetry = 6,      ///< An earlier attempt has ended, and this one must not replace a setpoint that is newer than that.
   kAbandoned = 7,  ///< The attempt changes nothing: it reports that another one has been answered `unknown`.
+  kConditional = 8,  ///< The only attempt. It must not replace a setpoint that is newer than the version in its id.
 };
 
 [[nodiscard]] constexpr bool has_request_id(AttemptKind kind) {
   return kind != AttemptKind::kAnonymous && kind != AttemptKind::kRead;
+}
+/// Returns whether the attempt is applied only on a condition on the version that its request id names.
+[[nodiscard]] constexpr bool compares_version(AttemptKind kind) {
+  return kind == AttemptKind::kRetry || kind == AttemptKind::kConditional;
 }
 [[nodiscard]] constexpr bool may_be_retry(AttemptKind kind) {
   return kind < AttemptKind::kOnly || kind == AttemptKind::kRetry;
@@ -83,7 +103,7 @@ struct ClientRequest {
   UnitId unit = 0;
   ControlMode mode = ControlMode::kVoltage;
   AttemptKind kind = AttemptKind::kRetriable;
-  /// parse_version_tag() of the request id; for AttemptKind::kRetry, parse_version_hash().
+  /// parse_version_tag() of the request id; if compares_version(kind), parse_version_hash().
   std::uint32_t version_tag = 0;
 };
 

@@ -31,7 +31,8 @@ void IdealCoordinator::advance_cycle() {
   std::vector<JointUnit> units;
   units.reserve(units_.size());
   for (const Unit& unit : units_) units.push_back(unit.delivered);
-  order_ = coordinator_.compute_order(units);
+  order_ = coordinator_.compute_order(units, target_);
+  if (order_) target_ = order_->target;
 }
 
 }  // namespace peerex

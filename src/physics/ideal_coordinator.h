@@ -17,7 +17,7 @@ class IdealCoordinator {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(cycle_count_, order_);
+    archive(cycle_count_, target_, order_);
     archive.transfer_fixed(units_);
   }
 
@@ -38,6 +38,7 @@ class IdealCoordinator {
   JointCoordinator coordinator_;
   std::vector<Unit> units_;
   std::int64_t cycle_count_ = 0;
+  Setpoint target_;
   std::optional<JointOrder> order_;
 };
 

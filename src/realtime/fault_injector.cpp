@@ -61,8 +61,8 @@ void FaultInjector::apply_transition(const EventTimeline::Transition& transition
   }
   if (is_sent_as_signal(event.type)) update_node(transition, event);
   if (event.type == EventType::kSetpoint) {
-    if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
-    send_request(event, static_cast<int>(transition.event_index % context_.scenario.plant.layout.gateway_count));
+    const auto client_index = static_cast<int>(transition.event_index % context_.scenario.plant.layout.gateway_count);
+    operators_.add_foreign_request(event, send_request(event, client_index));
   }
 }
 
@@ -90,16 +90,18 @@ void FaultInjector::start_process(ProcessIndex process) {
   if (entry.is_paused) hosts_.execute_command({kPause, process});
 }
 
-void FaultInjector::send_request(Event event, int client_index) {
+ClientRequest FaultInjector::send_request(Event event, int client_index) {
   event.start_ns = std::max(get_time_ns(), event.start_ns);
   const RequestRow row = clients_.send_request(event, client_index, std::bind_front(&FaultInjector::is_running, this));
   const Timed<ClientRequest> request{event.start_ns, row.request};
   ByteStreamWriter(socket_.add_item({context_.processes.get_launcher_process(), row.gateway}, sizeof request))
       .write_value(request);
   socket_.send_datagrams();
+  return row.request;
 }
 
 void FaultInjector::handle_reply(const ClientReply& reply) {
+  operators_.add_reply(reply, get_time_ns());
   const std::optional<std::string> request_id = clients_.handle_reply(reply);
   if (!request_id) return;
   const TimeNs now_ns = get_time_ns();

@@ -45,7 +45,7 @@ class FaultInjector final : public HostObserver {
   void apply_transition(const EventTimeline::Transition& transition, const Event& event);
   void update_node(const EventTimeline::Transition& transition, const Event& event);
   void start_process(ProcessIndex process);
-  void send_request(Event event, int client_index);
+  ClientRequest send_request(Event event, int client_index);
   void handle_reply(const ClientReply& reply);
   void start_unscripted_fault(ProcessIndex process, EventType node_event_type, TimeNs start_ns,
                               std::string_view cause = {});

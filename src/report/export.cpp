@@ -105,9 +105,11 @@ class TableExporter {
       const std::string_view reason = request.kind == AttemptKind::kAbandoned ? "abandoned"
                                       : attempt.has_reply()                   ? get_name(attempt.reply.reason)
                                                                               : missing_reply_reason;
+      const std::string_view result =
+          attempt.reply.reason == ReplyReason::kNotParticipating ? "skipped" : get_name(attempt.reply.result);
       export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),
-                 make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), attempt.reply.result, attempt.reply.version,
-                 request.mode, layout_.get_node_name(attempt.gateway), reason);
+                 make_cell(attempt.has_reply(), to_us(attempt.replied_ns)), result, attempt.reply.version, request.mode,
+                 layout_.get_node_name(attempt.gateway), reason);
     }
   }
 

@@ -70,6 +70,7 @@ def check_joint_control(run: Run, traces: list[MachineTrace]) -> Iterator[Violat
     excuse_pu = sharing_excuse_pu = 0.0
     previous_conditions: list[object] = []
     own_widths_pu = [0.0] * len(traces)
+    targets: list[tuple[int, str, float]] = []
     for start in range(0, len(grid_excuses_pu) - WINDOW_CYCLES + 1, WINDOW_CYCLES):
         windows = [trace.samples[start:start + WINDOW_CYCLES] for trace in traces]
         samples = [window[-1] for window in windows]
@@ -79,9 +80,12 @@ def check_joint_control(run: Run, traces: list[MachineTrace]) -> Iterator[Violat
         own_widths_pu = [max([width_pu * math.exp(-WINDOW_CYCLES * CYCLE_S / TIME_CONSTANT_S),
                               *(item.width for item in window if item.is_breaker_closed and not item.joint_setpoint)])
                          for width_pu, window in zip(own_widths_pu, windows)]
-        if not (setpoints := [sample.joint_setpoint for sample in samples if sample.joint_setpoint]):
+        # The target outlasts the setpoint of the unit that has brought it.
+        targets = sorted({*targets, *(item.joint_setpoint for window in windows for item in window
+                                      if item.joint_setpoint)})[-1:]
+        if not any(sample.joint_setpoint for sample in samples):
             continue
-        _, mode, target_pu = max(setpoints)
+        _, mode, target_pu = targets[0]
         time_us = samples[0].time_us
         value_pu = statistics.fmean(item.bus_voltage_pu for item in windows[0]) if mode == "bus_voltage" else (
             statistics.fmean(compute_bus_reactive_power_pu(window, transformer_x_pu) for window in windows))

@@ -4,6 +4,8 @@ import json
 from pathlib import Path
 
 import pytest
+from scapy.utils import rdpcap
+
 from background import read_report
 from program import run_peerex, wait_until, write_scenario
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
@@ -69,13 +71,13 @@ def test_one_station_of_a_cascade_reports_its_joint_control():
 
 
 def test_gateway_sends_orders_only_during_joint_control():
-    def measure_capture_bytes(*requests, expected_status=0):
+    def count_captured_frames(*requests, expected_status=0):
         events = [f"{{at_ms = {10 + 100 * index}, value_pu = 1, {request}}}" for index, request in enumerate(requests)]
         scenario = write_scenario(f"duration_ms = 1000\nplant.unit_count = 1\nevent = [{', '.join(events)}]")
         run_peerex("run", scenario, "--runtime=inprocess", "--output", "run", "--force", "--capture", "gateway1/a",
                    "--capture-from-ms", 500, expected_status=expected_status)
-        return sum(path.stat().st_size for path in Path("run/captures").iterdir())
+        return sum(len(rdpcap(str(path))) for path in Path("run/captures").iterdir())
 
     start, end = (f"type = 'station_setpoint', mode = '{mode}'" for mode in ("bus_voltage", "off"))
-    idle_bytes = measure_capture_bytes("type = 'setpoint', target = 'u01'")
-    assert idle_bytes == measure_capture_bytes(start, end) < measure_capture_bytes(start, expected_status=3)
+    idle_count = count_captured_frames("type = 'setpoint', target = 'u01'")
+    assert idle_count == count_captured_frames(start, end) < count_captured_frames(start, expected_status=3)

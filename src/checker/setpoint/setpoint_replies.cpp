@@ -7,6 +7,7 @@
 #include "checker/limits.h"
 #include "checker/setpoint/binding_evictions.h"
 #include "checker/setpoint/request_groups.h"
+#include "checker/setpoint/station_requests.h"
 #include "config/schedule.h"
 #include "core/request_id.h"
 
@@ -30,6 +31,8 @@ constexpr Cycle kReplyCycleCount = 100;
 constexpr int kSyncsPerRequest = 4;
 /// From the arrival of an id until both gateways have it, if the first must ask its peer.
 constexpr Cycle kRecordCycleCount = 40;
+/// A conditional attempt first waits out the three timeouts of a concurrent request, which also grow with a sync.
+constexpr int kRepliesPerConditionalAttempt = 4;
 constexpr std::uint64_t kVersionsPerCycle = 32;
 constexpr double kMinMagnitudePu = 1e-6;
 
@@ -103,6 +106,8 @@ class ReplyChecker {
     const TimeNs start_ns = std::max(attempt.sent_ns, progress_times_ns_[attempt.gateway]);
     if ((attempt.has_reply() ? attempt.replied_ns : start_ns) < evidence_.station.window.start_ns) {
       if (attempt.is_refused()) refused_attempts_.insert(&attempt);
+      // A late reply moves it from this count to another, in the difference of two checks.
+      if (attempt.is_in_flight()) count_result(attempt);
       return;
     }
     log_.add_checks(1);
@@ -125,7 +130,7 @@ class ReplyChecker {
     const bool is_valid = is_valid_request(evidence_.station.plant.units[evidence_.unit].regulator, attempt.request);
     const bool is_reused =
         attempt.reply.reason == ReplyReason::kRequestIdConflict
-            ? id.conflicts.has_conflict(attempt) ||
+            ? id.conflicts.has_conflict(attempt) || has_station_conflict(evidence_, attempt) ||
                   (evidence_.station.plant.has_used_disks && evidence_.station.plant.timing.first_cycle != 0)
             : attempt.reply.reason == ReplyReason::kRequestIdExpired && may_expire(attempt, id, group);
     if (!was_acknowledged && !id.proofs.empty() && !attempt.is_refused() && attempt.reply.version != 0)
@@ -153,7 +158,8 @@ class ReplyChecker {
   [[nodiscard]] TimeNs get_reply_limit(const RequestAttempt& attempt) const {
     const TimeNs sync_ns = from_us(evidence_.station.plant.timing.disk_sync_us);
     const TimeNs excess_ns = kSyncsPerRequest * std::max<TimeNs>(sync_ns - 2 * evidence_.cycle_ns, 0);
-    return std::min(attempt.replied_ns, attempt.sent_ns + kReplyCycleCount * evidence_.cycle_ns + excess_ns);
+    const int factor = attempt.request.kind == AttemptKind::kConditional ? kRepliesPerConditionalAttempt : 1;
+    return std::min(attempt.replied_ns, attempt.sent_ns + factor * (kReplyCycleCount * evidence_.cycle_ns + excess_ns));
   }
 
   [[nodiscard]] const IdAttempts& get_attempts_of_id(const RequestAttempt& attempt) const {
@@ -237,7 +243,10 @@ class ReplyChecker {
         return false;
     }
     const auto is_named = [&](const Setpoint& setpoint) { return hash_version(setpoint.version) == tag; };
-    if (attempt.request.kind == AttemptKind::kRetry && !is_driven_by_quorum(attempt, is_named)) return true;
+    if (compares_version(attempt.request.kind) && !is_driven_by_quorum(attempt, is_named)) return true;
+    if (may_expire_by_other_request(evidence_, attempt, *id.attempts.front()) ||
+        (attempt.has_reply() && may_be_overtaken(evidence_, attempt)))
+      return true;
     return (attempt.request.kind == AttemptKind::kRetriable && may_be_superseded(attempt, id)) ||
            evictions_.may_precede_evidence(attempt);
   }
@@ -262,6 +271,8 @@ class ReplyChecker {
   }
 
   void count_result(const RequestAttempt& attempt) {
+    // A station request that skips the unit is no setpoint for it.
+    if (attempt.reply.reason == ReplyReason::kNotParticipating) return;
     if (!attempt.is_acknowledged()) {
       ++(attempt.is_refused() ? metrics_.setpoints_refused : metrics_.setpoints_unknown);
       return;

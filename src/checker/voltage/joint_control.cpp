@@ -1,6 +1,7 @@
 #include "checker/voltage/joint_control.h"
 
 #include "checker/voltage/carried_trace.h"
+#include "checker/voltage/station_targets.h"
 #include "core/parallel_tasks.h"
 
 namespace peerex {
@@ -24,26 +25,6 @@ std::string describe_spread(const JointControlState& state) {
   return fmt::format("the reactive loadings of the units without a limit differ by {:.4f} pu", state.spread_pu);
 }
 
-/// Of the units in a joint mode, all follow the setpoint with the highest version.
-std::vector<SetpointChange> list_station_targets(std::span<const MachineTrace> traces) {
-  std::multimap<TimeNs, std::pair<std::size_t, const Setpoint*>> changes;
-  for (std::size_t unit = 0; unit < traces.size(); ++unit) {
-    for (const auto& [time_ns, setpoint] : traces[unit].setpoints) changes.insert({time_ns, {unit, &setpoint}});
-  }
-  std::vector<const Setpoint*> setpoints(traces.size());
-  std::vector<SetpointChange> targets;
-  for (const auto& [time_ns, change] : changes) {
-    setpoints[change.first] = change.second;
-    const Setpoint* target = nullptr;
-    for (const Setpoint* const setpoint : setpoints) {
-      if (setpoint != nullptr && is_joint(setpoint->mode) && (target == nullptr || setpoint->version > target->version))
-        target = setpoint;
-    }
-    if (target != nullptr) targets.push_back({time_ns, *target});
-  }
-  return targets;
-}
-
 bool is_taking_part(const JointSample& sample) { return is_joint(sample.setpoint.mode) && !sample.is_disconnected; }
 
 }  // namespace
@@ -56,11 +37,11 @@ JointControlFindings::JointControlFindings(std::span<const std::optional<UnitEvi
                                [](const auto& change) { return change.setpoint.mode >= ControlMode::kOff; });
   };
   if (std::ranges::none_of(disturbances.traces, has_judged_mode)) return;
-  targets_ = list_station_targets(disturbances.traces);
+  targets_ = list_station_targets(station_, disturbances.traces);
   samples_.resize(units.size());
   run_parallel_tasks(units.size(), job_count,
                      [&](std::size_t unit) { samples_[unit] = read_joint_samples(*units[unit], disturbances); });
-  intervals_ = compute_joint_envelope(station_, samples_,
+  intervals_ = compute_joint_envelope(station_, samples_, targets_,
                                       disturbances.twin_diverged | disturbances.traces.front().remote_displacements,
                                       envelope_state_);
   held_voltages_.resize(units.size());

@@ -4,6 +4,7 @@
 
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "checker/voltage/station_targets.h"
 
 namespace peerex {
 namespace {
@@ -83,9 +84,10 @@ struct StationSums {
 class StationJudge {
  public:
   StationJudge(const StationEvidence& station, std::span<const std::vector<JointSample>> samples,
-               JointEnvelopeState& state)
+               std::span<const SetpointChange> targets, JointEnvelopeState& state)
       : station_(station),
         samples_(samples),
+        targets_(targets),
         rating_ratios_(compute_rating_ratios(station.plant)),
         full_grid_admittance_pu_(sum_admittances_pu(station.plant.grid.lines)),
         state_(state) {}
@@ -175,7 +177,6 @@ class StationJudge {
 
   [[nodiscard]] StationSums sum_units(std::size_t index) const {
     StationSums sums;
-    std::optional<Setpoint> target;
     JointControlState state;
     double bus_voltage_pu = 0;
     double reactive_power_pu = 0;
@@ -185,7 +186,6 @@ class StationJudge {
       const JointSample& sample = samples_[unit][index];
       const JointSample& previous = samples_[unit][index > 0 ? index - 1 : 0];
       const bool is_member = is_joint(sample.setpoint.mode);
-      if (is_member && (!target || sample.setpoint.version > target->version)) target = sample.setpoint;
       sums.has_new_members |=
           is_member != is_joint(previous.setpoint.mode) || sample.is_disconnected != previous.is_disconnected;
       sums.has_new_free_units |= sample.is_free() && !previous.is_free();
@@ -219,9 +219,10 @@ class StationJudge {
       sums.max_slope_pu =
           std::max(sums.max_slope_pu, regulator.reactive_power_gain_per_s / regulator.bus_voltage_gain_per_s);
     }
-    if (!target || state.unit_count == 0) return sums;
-    state.mode = get_station_mode(target->mode);
-    state.target_pu = target->value_pu;
+    if (state.unit_count == 0) return sums;
+    const Setpoint target = find_station_target(targets_, get_sample_interval(station_, index).end_ns).setpoint;
+    state.mode = get_station_mode(target.mode);
+    state.target_pu = target.value_pu;
     state.value_pu = state.mode == StationMode::kBusVoltage ? bus_voltage_pu : reactive_power_pu;
     state.spread_pu = std::max(max_loading_pu - min_loading_pu, 0.0);
     sums.state = state;
@@ -230,6 +231,7 @@ class StationJudge {
 
   const StationEvidence& station_;
   std::span<const std::vector<JointSample>> samples_;
+  std::span<const SetpointChange> targets_;
   std::vector<double> rating_ratios_;
   double full_grid_admittance_pu_;
   JointInterval last_;
@@ -242,9 +244,10 @@ class StationJudge {
 
 std::vector<JointInterval> compute_joint_envelope(const StationEvidence& station,
                                                   std::span<const std::vector<JointSample>> samples,
+                                                  std::span<const SetpointChange> targets,
                                                   const IntervalSet& displacements, JointEnvelopeState& final_state) {
   JointEnvelopeState state;
-  StationJudge judge(station, samples, state);
+  StationJudge judge(station, samples, targets, state);
   std::vector<JointInterval> intervals;
   intervals.reserve(samples.front().size());
   for (std::size_t index = 0; index < samples.front().size(); ++index) {
@@ -254,6 +257,9 @@ std::vector<JointInterval> compute_joint_envelope(const StationEvidence& station
       state = station.carried->joint_states.front();
     if (interval.get_duration_ns() == kWidthIntervalNs) final_state = state;
   }
+  const SetpointChange target = find_station_target(targets, station.window.end_ns);
+  final_state.target_ns = target.time_ns;
+  final_state.target = target.setpoint;
   return intervals;
 }
 

@@ -22,10 +22,11 @@ struct JointInterval {
   bool is_displaced = false;
 };
 
-/// `samples` is indexed by UnitId. It uses the plant file and true measurements, and no order. `final_state` receives
-/// the state after the last whole interval.
+/// `samples` is indexed by UnitId. `targets` are those of list_station_targets(). It uses the plant file and true
+/// measurements, and no order. `final_state` receives the state after the last whole interval.
 [[nodiscard]] std::vector<JointInterval> compute_joint_envelope(const StationEvidence& station,
                                                                 std::span<const std::vector<JointSample>> samples,
+                                                                std::span<const SetpointChange> targets,
                                                                 const IntervalSet& displacements,
                                                                 JointEnvelopeState& final_state);
 

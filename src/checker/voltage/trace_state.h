@@ -85,6 +85,9 @@ struct JointEnvelopeState {
   double injection_pu = 0;
   ExcuseState target_excuse;
   ExcuseState sharing_excuse;
+  /// The station's target at the end of the check, and since when it has been in force.
+  TimeNs target_ns = 0;
+  Setpoint target;
 };
 
 }  // namespace peerex

@@ -88,8 +88,12 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.has_current_sample = selected && (!replica_input.has_old_samples || sensors_.has_sample(input.cycle));
 
   const bool is_in_joint_mode = is_joint(replica_.get_setpoint().mode);
-  if (is_in_joint_mode) [[unlikely]]
-    replica_input.order = orders_.read_order(core_.get_participant());
+  if (is_in_joint_mode) [[unlikely]] {
+    const Setpoint known_target = store_.get_header().station_target;
+    replica_input.order = orders_.read_order(core_.get_participant(), known_target);
+    if (replica_input.order != nullptr) store_.add_station_target(replica_input.order->target);
+    if (!have_equal_content(known_target, store_.get_header().station_target)) core_.request_status();
+  }
 
   stamps_.compare_stamps(core_.get_participant(), state, replica_input);
   replica_.begin_cycle(replica_input);
@@ -184,9 +188,11 @@ void ControllerNode::update_status(const ControllerObservation& observation, con
   if (observation.setpoint.version != reported_version_) core_.request_status();
   if (!core_.is_status_due()) return;
   reported_version_ = observation.setpoint.version;
-  core_.set_status_detail(get_bytes(ControllerStatus{
-      observation.setpoint, make_sample(measurement), static_cast<float>(observation.command), observation.state,
-      observation.limiter_mask, observation.peer_mask, observation.sensor_mask, limit_filter_.is_set()}));
+  const ControllerStatusDetail detail{
+      {observation.setpoint, make_sample(measurement), static_cast<float>(observation.command), observation.state,
+       observation.limiter_mask, observation.peer_mask, observation.sensor_mask, limit_filter_.is_set()},
+      store_.get_header().station_target};
+  core_.set_status_detail(detail.station_target.version != 0 ? get_bytes(detail) : get_bytes(detail.status));
 }
 
 void ControllerNode::save_state(StateWriter& archive) const { archive(*this); }

@@ -36,6 +36,11 @@ class SetpointStore {
   }
   /// It is written with the setpoint, or with its commit mark.
   void set_stamp(const IncarnationStamp& stamp) { header_.stamp = stamp; }
+  /// Takes a newer target from another unit. A new version alone is written with the next change of the header.
+  void add_station_target(const Setpoint& target) {
+    const bool is_new_content = !have_equal_content(header_.station_target, target);
+    is_header_changed_ |= raise_station_target(header_.station_target, target) && is_new_content;
+  }
   /// Records that the latest setpoint given to set_setpoint() is committed. Requires that it is synced.
   void mark_committed() {
     if (!header_.is_committed) [[unlikely]]

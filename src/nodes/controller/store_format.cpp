@@ -38,6 +38,12 @@ struct StampLayout {
   IncarnationStamp stamp;
 };
 
+struct StationTargetLayout {
+  std::uint32_t checksum = 0;
+  std::uint32_t padding = 0;
+  Setpoint target;
+};
+
 struct RecordLayout {
   std::uint32_t checksum = 0;
   std::uint32_t padding = 0;
@@ -67,6 +73,8 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
       !is_well_formed(layout->get_setpoint())) {
     return std::nullopt;
   }
+  const auto station = decode_layout<StationTargetLayout>(file, offset + kStoreHeaderBytes + sizeof(StampLayout));
+  const bool has_target = station && is_joint(station->target.mode) && is_well_formed(station->target);
   return StoreHeader{layout->identity,
                      layout->generation,
                      layout->epoch,
@@ -76,7 +84,8 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
                      layout->is_committed != 0,
                      layout->absent_mask,
                      layout->missed_version,
-                     decode_layout<StampLayout>(file, offset + kStoreHeaderBytes).value_or(StampLayout{}).stamp};
+                     decode_layout<StampLayout>(file, offset + kStoreHeaderBytes).value_or(StampLayout{}).stamp,
+                     has_target ? station->target : Setpoint{}};
 }
 
 }  // namespace
@@ -86,6 +95,7 @@ EncodedHeader encode_header(const StoreHeader& header) {
   const struct {
     HeaderLayout header;
     StampLayout stamp;
+    StationTargetLayout station;
   } layouts{add_checksum(HeaderLayout{.has_setpoint = header.setpoint.has_value(),
                                       .generation = header.generation,
                                       .version = setpoint.version,
@@ -98,7 +108,8 @@ EncodedHeader encode_header(const StoreHeader& header) {
                                       .table_state = header.table_state,
                                       .is_committed = header.is_committed,
                                       .absent_mask = header.absent_mask}),
-            add_checksum(StampLayout{.stamp = header.stamp})};
+            add_checksum(StampLayout{.stamp = header.stamp}),
+            add_checksum(StationTargetLayout{.target = header.station_target})};
   return std::bit_cast<EncodedHeader>(layouts);
 }
 

@@ -68,11 +68,13 @@ struct StoreHeader {
   std::uint64_t missed_version = 0;
   /// It counts only if it has the version of `setpoint`.
   IncarnationStamp stamp;
+  /// The newest that this controller knows; see raise_station_target().
+  Setpoint station_target;
 
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(identity, generation, epoch, record_count, setpoint, table_state, is_committed, absent_mask, missed_version,
-            stamp);
+            stamp, station_target);
   }
 };
 
@@ -84,9 +86,10 @@ struct StoreContent {
   bool is_damaged = false;
 };
 
-/// The header's own bytes. Its stamp follows with a checksum of its own, because older stores have none.
+/// The header's own bytes. The stamp and the station's target follow, each with a checksum of its own, because older
+/// stores have neither.
 inline constexpr std::size_t kStoreHeaderBytes = 80;
-using EncodedHeader = std::array<std::byte, kStoreHeaderBytes + 64>;
+using EncodedHeader = std::array<std::byte, kStoreHeaderBytes + 64 + 32>;
 /// Divides the size of a sector, so that a disk writes a record atomically.
 using EncodedRecord = std::array<std::byte, 64>;
 

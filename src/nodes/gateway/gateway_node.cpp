@@ -3,6 +3,7 @@
 #include "config/path_delay.h"
 #include "config/unit_ids.h"
 #include "control/regulator.h"
+#include "core/request_id.h"
 #include "core/state_archive.h"
 
 namespace peerex {
@@ -83,12 +84,35 @@ void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_
     new_results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles || request.kind == AttemptKind::kAbandoned) {
     new_results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
-  } else if (!queues_[request.unit].add_request(request, now_, is_valid, max_age_cycles,
-                                                get_version_store().get_version(request.unit))) {
+  } else if (!enqueue_request(request, is_valid, max_age_cycles)) {
     new_results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   } else if (is_valid) {
     request_ids_.add_arrival(request, get_version_limit(request.unit));
   }
+}
+
+bool GatewayNode::enqueue_request(const ClientRequest& request, bool is_valid, std::int64_t wait_cycles) {
+  const VersionStore& versions = get_version_store();
+  RequestQueue& queue = queues_[request.unit];
+  if (!is_station_mode(request.mode))
+    return queue.add_request(request, now_, is_valid, wait_cycles, versions.get_version(request.unit));
+  const std::uint64_t highest_version = std::max(versions.get_highest_version(), monitor_.get_station_target().version);
+  std::optional<std::uint64_t> named_version;
+  if (compares_version(request.kind)) {
+    named_version = request.version_tag == hash_version(highest_version) ? highest_version
+                                                                         : versions.find_version(request.version_tag);
+  }
+  // A later setpoint of another unit can be below a version that leads plant time.
+  const auto named_cycle = static_cast<Cycle>(named_version.value_or(0) / kVersionsPerCycle);
+  if (request.kind == AttemptKind::kRetry && named_cycle > get_version_cycle().value_or(0) + kMaxVersionClockSkewCycles)
+    named_version.reset();
+  if (!queue.add_request(request, now_, is_valid, wait_cycles, highest_version,
+                         named_version.value_or(RequestQueue::kUnknownVersion)))
+    return false;
+  const bool may_be_bound =
+      request_ids_.get_log().find_record(make_record_key(request.unit, request.request_key)) != nullptr;
+  if (is_valid) station_requests_.add_part(request, may_be_bound);
+  return true;
 }
 
 void GatewayNode::read_replies() {
@@ -112,7 +136,9 @@ void GatewayNode::send_polls() {
                                         .clock_cycle = core_.get_participant().get_cycle(),
                                         .version_cycle = get_version_cycle(),
                                         .queueing_cycles = poll_limiters_[unit].get_queueing_cycles(),
-                                        .request_ids = &request_ids_},
+                                        .request_ids = &request_ids_,
+                                        .station_requests = &station_requests_,
+                                        .monitor = &monitor_},
                                        new_results_);
     get_version_store().raise_version(unit, queues_[unit].get_last_version());
     if (queues_[unit].is_empty()) {
@@ -138,6 +164,9 @@ std::uint64_t GatewayNode::get_version_limit(UnitId unit) {
 
 void GatewayNode::record_results() {
   for (const ClientReply& reply : new_results_) {
+    // Such a request can have bound a version that no status shows, and the next request id must name it.
+    if (reply.reason == ReplyReason::kNotParticipating || reply.reason == ReplyReason::kRequestIdExpired)
+      monitor_.invalidate_view();
     if (request_ids_.add_reply(reply, get_version_limit(reply.unit))) results_.push_back(reply);
   }
   new_results_.clear();

@@ -27,7 +27,8 @@ class GatewayNode final : public Node {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(now_, core_, monitor_, joint_orders_, writer_, request_ids_, is_version_write_next_, reply_load_, results_);
+    archive(now_, core_, monitor_, joint_orders_, writer_, request_ids_, station_requests_, is_version_write_next_,
+            reply_load_, results_);
     archive.transfer_fixed(queues_, poll_limiters_);
   }
 
@@ -38,6 +39,8 @@ class GatewayNode final : public Node {
   /// Begins the plant's steady clock if no node has passed it on, once a controller's clock agrees with this gateway's.
   void start_steady_clock();
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
+  /// Returns false if the unit's queue is full.
+  [[nodiscard]] bool enqueue_request(const ClientRequest& request, bool is_valid, std::int64_t wait_cycles);
   /// No later request for `unit` gets this version or a lower one, even if this gateway is cut off.
   [[nodiscard]] std::uint64_t get_version_limit(UnitId unit);
   void read_replies();
@@ -58,6 +61,7 @@ class GatewayNode final : public Node {
   JointOrderSender joint_orders_;
   BestEffortWriter writer_;
   RequestIdTracker request_ids_;
+  StationRequests station_requests_;
   /// The version store and the request id log take turns at writer_.
   bool is_version_write_next_ = false;
   /// Indexed by UnitId.

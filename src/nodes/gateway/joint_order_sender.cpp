@@ -40,13 +40,13 @@ void JointOrderSender::step(std::int64_t now) {
   const bool is_periodic = now >= next_send_time_;
   if (is_periodic) next_send_time_ = now + kPeriodCycles;
   const bool has_changed = std::exchange(view_revision_, monitor_.get_view_revision()) != view_revision_;
-  if ((!is_periodic && !has_changed) || !monitor_.has_seen_joint_mode()) return;
+  if ((!is_periodic && !has_changed) || monitor_.get_station_target().version == 0) return;
 
   std::vector<JointUnit> units;
   std::vector<std::optional<Cycle>> status_cycles(layout_.unit_count);
   units.reserve(layout_.unit_count);
   for (const UnitId unit : get_unit_ids(layout_)) units.push_back(summarize_unit(unit, status_cycles[unit]));
-  const std::optional<JointOrder> order = coordinator_.compute_order(units);
+  const std::optional<JointOrder> order = coordinator_.compute_order(units, monitor_.get_station_target());
   if (!order) return;
   const Setpoint target{.value_pu = order->target.value_pu, .mode = order->target.mode};
   const bool is_new_target = std::exchange(target_, target) != target;
@@ -69,7 +69,7 @@ JointUnit JointOrderSender::summarize_unit(UnitId unit, std::optional<Cycle>& st
   for (int index = 0; index < int{kControllersPerUnit}; ++index) {
     const NodeId node = layout_.get_node(NodeRole::kController, unit, index);
     const NodeStatus* const status = monitor_.find_status(node);
-    if (status == nullptr || status->detail.size() != sizeof(ControllerStatus)) continue;
+    if (status == nullptr || status->detail.size() < sizeof(ControllerStatus)) continue;
     const DatedStatus entry{load_value<ControllerStatus>(status->detail.data()), status->cycle};
     StatusList& list = entry.status.state == ControllerState::kDriving && !monitor_.is_silent(node) ? current : silent;
     list.insert(std::ranges::upper_bound(list, entry.cycle, {}, &DatedStatus::cycle), entry);

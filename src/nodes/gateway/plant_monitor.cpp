@@ -1,5 +1,7 @@
 #include "nodes/gateway/plant_monitor.h"
 
+#include "config/unit_ids.h"
+
 namespace peerex {
 namespace {
 
@@ -51,16 +53,37 @@ void PlantMonitor::receive_status(const StatusMessage& message, const MessageInf
   const NodeStatus* const cached_status = statuses_.find_status(info.source);
   if (cached_status != nullptr && cached_status->cycle == info.cycle)
     publication_times_[info.source] = publication_time;
-  if (info.tail.size() != sizeof(ControllerStatus) || layout_.get_role(info.source) != NodeRole::kController) return;
+  if (info.tail.size() < sizeof(ControllerStatus) || layout_.get_role(info.source) != NodeRole::kController) return;
   const auto status = load_value<ControllerStatus>(info.tail.data());
   const std::uint64_t version = status.setpoint.version;
-  has_seen_joint_mode_ |= is_joint(status.setpoint.mode);
+  if (info.tail.size() == sizeof(ControllerStatusDetail))
+    add_station_target(load_value<ControllerStatusDetail>(info.tail.data()).station_target);
   if (versions_.add_status(info.source, version)) ++view_revision_;
   if (status.state != ControllerState::kDriving) return;
   DrivenVersion& driven = driven_versions_[layout_.get_unit(info.source)];
   // A driving controller has every acknowledged version, so one that it lacks for a whole lifespan has been dropped.
   if (version >= driven.version || publication_time > driven.time + kSetpointLifespanCycles)
     driven = {version, std::max(driven.time, publication_time)};
+}
+
+void PlantMonitor::add_station_target(const Setpoint& setpoint) {
+  const bool is_new_content = !have_equal_content(station_target_, setpoint);
+  if (raise_station_target(station_target_, setpoint) && is_new_content) ++view_revision_;
+}
+
+std::int64_t PlantMonitor::find_station_target_time() const {
+  std::int64_t time = now_;
+  for (const UnitId unit : get_unit_ids(layout_)) {
+    std::array<std::int64_t, kControllersPerUnit> times{};
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const NodeId node = layout_.get_node(NodeRole::kController, unit, index);
+      times[index] = std::min(arrival_times_[node], publication_times_[node] + kMaxUnnoticedCycles);
+    }
+    // Three controllers have an acknowledged setpoint, and so one of any two.
+    std::ranges::sort(times, std::greater());
+    time = std::min(time, times[1]);
+  }
+  return time;
 }
 
 std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info, Cycle clock_lead_cycles) {
@@ -79,6 +102,7 @@ std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info, Cycle 
 
 void PlantMonitor::add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply) {
   if (versions_.add_reply(controller, cycle, reply)) ++view_revision_;
+  if (reply.is_driving != 0) add_station_target(reply.setpoint);
   if (!is_measuring_offset_) return;
   // The reply was published after its poll, whatever delayed either of them.
   measured_offsets_[controller] = cycle - reply.poll_number;
@@ -148,6 +172,8 @@ PlantView PlantMonitor::get_plant_view() const {
   }
   PlantView view = build_plant_view(layout_, statuses);
   view.nodes[node_] = {.age_cycles = 0, .uptime_cycles = core_.get_participant().get_step()};
+  view.station_target = station_target_;
+  view.highest_version = std::max(versions_.get_store().get_highest_version(), station_target_.version);
   view.is_interrupted = now_ - interruption_time_ <= kStatusPeriodCycles;
   for (std::size_t node = 0; node < view.nodes.size(); ++node) {
     view.nodes[node].alarms = alarms_.get_alarms(node).active_events;

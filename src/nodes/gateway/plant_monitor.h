@@ -28,15 +28,19 @@ class PlantMonitor {
   [[nodiscard]] std::uint64_t get_view_revision() const { return view_revision_; }
   [[nodiscard]] const NodeStatus* find_status(NodeId node) const { return statuses_.find_status(node); }
   [[nodiscard]] bool is_silent(NodeId node) const { return now_ - arrival_times_[node] > kStaleStatusCycles; }
-  /// Returns whether any status since the boot has shown a joint mode.
-  [[nodiscard]] bool has_seen_joint_mode() const { return has_seen_joint_mode_; }
+  void invalidate_view() { ++view_revision_; }
+  /// The newest that any status or reply since the boot has shown; see raise_station_target().
+  [[nodiscard]] const Setpoint& get_station_target() const { return station_target_; }
+  /// Returns a value of `now` such that get_station_target() is not older than any target that had been acknowledged by
+  /// then. O(controller count).
+  [[nodiscard]] std::int64_t find_station_target_time() const;
   [[nodiscard]] const AlarmLog& get_alarm_log() const { return alarms_.get_log(); }
 
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(now_, last_arrival_time_, interruption_time_, view_revision_, statuses_, clock_offset_,
             clock_agreement_time_, is_measuring_offset_, measured_offsets_, versions_, alarms_, links_,
-            has_seen_joint_mode_);
+            station_target_);
     archive.transfer_fixed(arrival_times_, publication_times_, driven_versions_);
   }
 
@@ -50,6 +54,7 @@ class PlantMonitor {
   void receive_status(const StatusMessage& message, const MessageInfo& info);
   /// Returns the value of now_ at which a frame that has arrived in this step was published.
   [[nodiscard]] std::int64_t find_publication_time(const MessageInfo& info, Cycle clock_lead_cycles);
+  void add_station_target(const Setpoint& setpoint);
   void check_links();
   [[nodiscard]] bool has_status_since_interruption(NodeId node) const;
   /// Returns whether the node has not been heard since the interruption, and that does not yet show it to be down.
@@ -69,7 +74,7 @@ class PlantMonitor {
   /// The last step that followed a pause or was cut off. A status that arrived by then may have been superseded.
   std::int64_t interruption_time_ = 0;
   std::uint64_t view_revision_ = 0;
-  bool has_seen_joint_mode_ = false;
+  Setpoint station_target_;
   StatusTable statuses_;
   /// For each node, now_ when its latest status arrived.
   std::vector<std::int64_t> arrival_times_;

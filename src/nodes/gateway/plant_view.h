@@ -55,6 +55,10 @@ struct PlantView {
   std::vector<NodeView> nodes;
   /// Indexed by UnitId.
   std::vector<UnitView> units;
+  /// See raise_station_target().
+  Setpoint station_target;
+  /// The highest version that the gateway knows of any unit, even of a request that has written nothing.
+  std::uint64_t highest_version = 0;
   /// The gateway has booted, been paused or been cut off, and may still lack alarms from that time.
   bool is_interrupted = true;
   /// Since then it has not copied the other gateway's alarm log, which can hold the only copy of an entry.

@@ -6,6 +6,7 @@
 #include "config/schedule.h"
 #include "control/regulator.h"
 #include "core/request_id.h"
+#include "nodes/gateway/plant_monitor.h"
 
 namespace peerex {
 namespace {
@@ -22,9 +23,16 @@ constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
 constexpr std::int64_t kMinPauseCycles = 10;
 /// The cycles of a unit and of a gateway begin at different instants.
 constexpr Cycle kMaxPhaseCycles = 1;
+/// The period of a status and its transit.
+constexpr std::int64_t kMaxStatusWaitCycles = kStatusPeriodCycles + 10;
 
 ClientReply make_reply(const ClientRequest& request, std::uint64_t version, SetpointResult result, ReplyReason reason) {
   return {request.attempt_id, version, request.unit, result, reason};
+}
+
+bool has_content(const Binding& binding, const ClientRequest& request) {
+  const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
+  return binding.content_hash == content_hash || binding.content_hash == mark_skipped(content_hash);
 }
 
 /// Returns the result of a request whose id has the binding `chosen`, which is for another mode or value.
@@ -38,6 +46,25 @@ ClientReply make_conflict_reply(const ClientRequest& request, const Binding& cho
 bool can_enter_mode(ControlMode requested, ControlMode present) {
   if (requested == ControlMode::kHold) return is_station_mode(present);
   return !is_joint(requested) || (present != ControlMode::kOff && present != ControlMode::kFieldCurrent);
+}
+
+/// Returns the version of the newest request that `request` would replace in its unit, other than itself with
+/// `own_version`. A station request that has skipped the unit has left only a binding.
+std::uint64_t get_replaced_version(const ClientRequest& request, const ReplyHistory::Reading& reading,
+                                   std::uint64_t own_version) {
+  return is_station_mode(request.mode) && reading.highest_version != own_version ? reading.highest_version
+                                                                                 : reading.setpoint.version;
+}
+
+/// Returns the version of the station's target if `request` would change that, and otherwise 0.
+std::uint64_t get_replaced_target_version(const ClientRequest& request, const PlantMonitor* monitor) {
+  if (!is_joint(request.mode) || monitor == nullptr) return 0;
+  const Setpoint& target = monitor->get_station_target();
+  return have_equal_content(target, {.value_pu = request.value_pu, .mode = request.mode}) ? 0 : target.version;
+}
+
+ReplyReason get_cancellation_reason(const ClientRequest& request, const StationRequests* requests) {
+  return requests != nullptr ? requests->get_cancellation_reason(request) : ReplyReason::kNone;
 }
 
 /// Returns the lowest multiple of `step` that is above `last`, and at least cycle × `ticks_per_cycle` × `step`.
@@ -67,7 +94,8 @@ bool may_have_been_valid(const ClientRequest& request, const PlantConfig& plant)
 }
 
 ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reason) {
-  const bool is_only = request.kind == AttemptKind::kOnly || request.kind == AttemptKind::kAnonymous;
+  const bool is_only = request.kind == AttemptKind::kOnly || request.kind == AttemptKind::kAnonymous ||
+                       request.kind == AttemptKind::kConditional;
   return make_reply(request, 0, is_only ? SetpointResult::kRefused : SetpointResult::kUnknown, reason);
 }
 
@@ -83,13 +111,14 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
 bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid, std::int64_t wait_cycles,
-                               std::uint64_t known_version) {
+                               std::uint64_t known_version, std::uint64_t named_version) {
   if (attempts_.size() == kCapacity) return false;
   attempts_.push_back({.request = request,
                        .deadline = now + timeout_cycles_,
                        .arrival_time = now - wait_cycles,
                        .step_time = now - wait_cycles,
                        .known_version = known_version,
+                       .named_version = named_version,
                        .is_valid = is_valid});
   return true;
 }
@@ -142,12 +171,19 @@ void RequestQueue::finish_attempts(const StepContext& context, std::vector<Clien
   for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
     // Waiting behind requests that make progress is no reason for a timeout.
     if (attempt->phase <= Phase::kReading && has_progress) attempt->deadline = context.now + timeout_cycles_;
-    const bool was_writing = attempt->phase == Phase::kWriting;
+    const bool was_bound = attempt->phase > Phase::kBinding;
     const std::optional<ClientReply> result = advance_attempt(*attempt, context);
-    has_progress |= has_request_id(attempt->request.kind) && !was_writing && attempt->phase == Phase::kWriting;
+    has_progress |= has_request_id(attempt->request.kind) && !was_bound && attempt->phase > Phase::kBinding;
     if (result) {
       has_progress |= result->result == SetpointResult::kAcknowledged;
       results.push_back(*result);
+      if (context.station_requests != nullptr) {
+        const bool has_failed_condition =
+            attempt->request.kind == AttemptKind::kConditional && result->reason == ReplyReason::kRequestIdExpired;
+        if (has_failed_condition || result->reason == ReplyReason::kRequestIdConflict)
+          context.station_requests->cancel_parts(attempt->request, result->reason);
+        context.station_requests->remove_part(attempt->request);
+      }
     }
     attempt = result ? attempts_.erase(attempt) : std::next(attempt);
   }
@@ -181,7 +217,7 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
                ? make_reply(request, attempt.setpoint.version, SetpointResult::kUnknown, ReplyReason::kTimeout)
                : make_unwritten_reply(request, ReplyReason::kNoQuorum);
   }
-  if (attempt.phase == Phase::kReading || attempt.phase == Phase::kBinding) {
+  if (attempt.phase != Phase::kQueued && attempt.phase != Phase::kWriting) {
     const std::optional<ReplyHistory::Reading> reading = replies_.find_reading(attempt.first_poll_number);
     const bool is_read = request.kind == AttemptKind::kRead;
     if (!reading || (is_read && !reading->are_all_driving)) return std::nullopt;
@@ -204,19 +240,32 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
     }
     if (attempt.needs_binding()) {
       BindingProposer& proposer = find_round(request.request_key)->proposer;
-      if (const auto result = propose_binding(attempt, reading->setpoint.version, proposer, context.request_ids))
-        return result;
+      if (const auto result = propose_binding(attempt, *reading, proposer, context)) return result;
       const std::optional<Binding>& chosen = proposer.get_chosen_binding();
       if (!chosen || !attempt.is_valid) return std::nullopt;
       if (context.request_ids != nullptr) context.request_ids->add_binding(request, chosen->version);
-      if (chosen->content_hash != hash_content(request.mode, request.value_pu))
-        return make_conflict_reply(request, *chosen);
-      // A binding that no quorum had yet can be above a version that was acknowledged after it, if it leads plant time.
-      const bool is_checked = request.kind == AttemptKind::kRetry || chosen->version != attempt.setpoint.version;
-      if (is_checked && chosen->version > reading->setpoint.version &&
-          classify_id(attempt, reading->setpoint.version, context.request_ids) == IdState::kExpired)
-        return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
+      if (const auto result = check_binding(attempt, *reading, *chosen, context)) return result;
       attempt.is_new_version = std::exchange(attempt.setpoint.version, chosen->version) == chosen->version;
+      if (request.kind == AttemptKind::kConditional) {
+        // Each later read finds the binding, and so gives a higher version. A request with a lower one has read before,
+        // and by this poll it has either been acknowledged or timed out.
+        attempt.phase = Phase::kAwaitingWriters;
+        attempt.compared_version = reading->setpoint.version;
+        attempt.decision_poll_number =
+            now + timeout_cycles_ + binding_timeout_cycles_ + write_timeout_cycles_ + 3 * attempt.extension_cycles;
+        attempt.deadline = attempt.decision_poll_number + timeout_cycles_;
+      }
+    }
+    if (attempt.phase == Phase::kAwaitingWriters) {
+      // Of two conditional attempts, the one with the lower version yields, unless it has decided before the other's
+      // wait.
+      const std::uint64_t target_version = get_replaced_target_version(request, context.monitor);
+      if (reading->setpoint.version != attempt.compared_version ||
+          reading->highest_version > attempt.setpoint.version ||
+          target_version > get_named_version(attempt, attempt.compared_version) ||
+          get_cancellation_reason(request, context.station_requests) != ReplyReason::kNone)
+        return make_unwritten_reply(request, ReplyReason::kRequestIdExpired);
+      if (reading->oldest_poll_number < attempt.decision_poll_number) return std::nullopt;
     }
     attempt.phase = Phase::kWriting;
     attempt.deadline = reading->oldest_poll_number + write_timeout_cycles_;
@@ -225,6 +274,13 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
   }
   if (attempt.phase != Phase::kWriting || !replies_.is_committed(attempt.setpoint.version, attempt.first_poll_number))
     return std::nullopt;
+  // Another setpoint of the unit can overtake the write, and does not set the station's target in its stead. The target
+  // that an earlier attempt has set arrives with the unit's next status.
+  const std::uint64_t target_version = get_replaced_target_version(request, context.monitor);
+  if (target_version != 0 && target_version < attempt.setpoint.version) {
+    if (!attempt.is_new_version && now < attempt.deadline) return std::nullopt;
+    return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
+  }
   // A read that began after the previous one had ended finds a lower version only if the unit has lost its stores.
   if (request.kind == AttemptKind::kRead &&
       (attempt.setpoint.version >= committed_setpoint_.version || attempt.first_poll_number > committed_time_)) {
@@ -234,41 +290,98 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
   return make_reply(request, attempt.setpoint.version, SetpointResult::kAcknowledged, ReplyReason::kNone);
 }
 
-std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt, std::uint64_t unit_version,
-                                                         BindingProposer& proposer,
-                                                         RequestIdTracker* request_ids) const {
+std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt, const ReplyHistory::Reading& reading,
+                                                         BindingProposer& proposer, const StepContext& context) const {
   const ClientRequest& request = attempt.request;
   if (!proposer.has_quorum() || (may_be_retry(request.kind) && !proposer.are_promises_conclusive()))
     return std::nullopt;
-  const ClientReply expired_reply = make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
+  const ClientReply expired_reply = make_unwritten_reply(request, ReplyReason::kRequestIdExpired);
   const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
   if (!attempt.is_valid) {
     const std::uint64_t bound_hash = proposer.get_highest_binding().content_hash;
     if (proposer.is_bound() && (bound_hash == content_hash || bound_hash == kExpiredContentHash)) return expired_reply;
     return make_reply(request, 0, SetpointResult::kRefused, ReplyReason::kInvalidValue);
   }
+  // The lookup of a conflicting binding ends with the attempt, which cancels the other parts.
+  StationRequests* const station = context.station_requests;
+  if (station != nullptr && (!proposer.is_bound() || has_content(proposer.get_highest_binding(), request)))
+    station->finish_lookup(request);
   if (!proposer.can_propose()) return std::nullopt;
   if (!proposer.is_bound()) {
-    if (!attempt.can_enter_mode) return make_unwritten_reply(request, ReplyReason::kNotParticipating);
-    const IdState state = classify_id(attempt, unit_version, request_ids);
+    if (const ReplyReason reason = get_cancellation_reason(request, station); reason != ReplyReason::kNone)
+      return make_unwritten_reply(request, reason);
+    if (station != nullptr && station->is_lookup_pending(request)) return std::nullopt;
+    // A unit that the request skips still binds its id: that refuses a reuse, and expires the retries of older
+    // requests.
+    const IdState state = attempt.can_enter_mode ? classify_unbound_id(attempt, reading, context) : IdState::kNew;
     if (state == IdState::kExpired) return expired_reply;
     if (attempt.is_superseded) return make_unwritten_reply(request, ReplyReason::kTimeout);
     if (state == IdState::kPending) return std::nullopt;
   }
-  proposer.propose_binding(attempt.setpoint.version, content_hash);
-  if (request_ids != nullptr) request_ids->add_binding(request, proposer.get_proposal().version);
+  proposer.propose_binding(attempt.setpoint.version,
+                           attempt.can_enter_mode ? content_hash : mark_skipped(content_hash));
+  if (context.request_ids != nullptr) context.request_ids->add_binding(request, proposer.get_proposal().version);
   return std::nullopt;
 }
 
-IdState RequestQueue::classify_id(const Attempt& attempt, std::uint64_t unit_version,
+std::optional<ClientReply> RequestQueue::check_binding(const Attempt& attempt, const ReplyHistory::Reading& reading,
+                                                       const Binding& chosen, const StepContext& context) const {
+  const ClientRequest& request = attempt.request;
+  const std::uint64_t unit_version = reading.setpoint.version;
+  if (!has_content(chosen, request)) return make_conflict_reply(request, chosen);
+  if (chosen.content_hash != hash_content(request.mode, request.value_pu)) {
+    return make_unwritten_reply(
+        request, attempt.can_enter_mode ? ReplyReason::kRequestIdExpired : ReplyReason::kNotParticipating);
+  }
+  // The write of a version that the unit has passed changes nothing.
+  const bool is_passed = chosen.version <= unit_version;
+  if (is_passed && request.kind != AttemptKind::kConditional && chosen.version != attempt.setpoint.version)
+    return std::nullopt;
+  if (!attempt.can_enter_mode) return make_unwritten_reply(request, ReplyReason::kNotParticipating);
+  if (const ReplyReason reason = get_cancellation_reason(request, context.station_requests);
+      reason != ReplyReason::kNone)
+    return make_unwritten_reply(request, reason);
+  // A binding that no quorum had yet can be above a version that was acknowledged after it, if it leads plant time.
+  const bool is_checked =
+      request.kind == AttemptKind::kConditional ||
+      (!is_passed && (request.kind == AttemptKind::kRetry || chosen.version != attempt.setpoint.version));
+  if (is_checked && classify_id(attempt, unit_version, get_replaced_version(request, reading, chosen.version),
+                                context.request_ids) == IdState::kExpired)
+    return make_unwritten_reply(request, ReplyReason::kRequestIdExpired);
+  return std::nullopt;
+}
+
+IdState RequestQueue::classify_unbound_id(const Attempt& attempt, const ReplyHistory::Reading& reading,
+                                          const StepContext& context) const {
+  const ClientRequest& request = attempt.request;
+  const std::uint64_t unit_version = reading.setpoint.version;
+  const std::uint64_t newest_version =
+      std::max(get_replaced_version(request, reading, 0), get_replaced_target_version(request, context.monitor));
+  const IdState state = classify_id(attempt, unit_version, newest_version, context.request_ids);
+  if (state != IdState::kNew || !is_joint(request.mode) || !may_be_retry(request.kind) || context.monitor == nullptr)
+    return state;
+  // Any unit can have set the target, so the retry of a known attempt waits for a new status of each.
+  if (classify_id(attempt, unit_version, kUnknownVersion, context.request_ids) == IdState::kNew ||
+      context.monitor->find_station_target_time() >= attempt.arrival_time)
+    return IdState::kNew;
+  return context.now < attempt.arrival_time + kMaxStatusWaitCycles ? IdState::kPending : IdState::kExpired;
+}
+
+std::uint64_t RequestQueue::get_named_version(const Attempt& attempt, std::uint64_t unit_version) {
+  return attempt.request.version_tag == hash_version(unit_version) ? unit_version : attempt.named_version;
+}
+
+IdState RequestQueue::classify_id(const Attempt& attempt, std::uint64_t unit_version, std::uint64_t newest_version,
                                   RequestIdTracker* request_ids) const {
   const ClientRequest& request = attempt.request;
-  if (request.kind == AttemptKind::kRetry)
-    return request.version_tag == hash_version(unit_version) ? IdState::kNew : IdState::kExpired;
+  if (compares_version(request.kind)) {
+    const std::uint64_t named_version = get_named_version(attempt, unit_version);
+    return named_version != kUnknownVersion && newest_version <= named_version ? IdState::kNew : IdState::kExpired;
+  }
   if (may_be_retry(request.kind) && request.version_tag != 0 && eviction_limit_ &&
       expand_version_tag(request.version_tag, attempt.setpoint.version) <= *eviction_limit_)
     return IdState::kExpired;
-  return request_ids != nullptr ? request_ids->classify_id(request, unit_version, eviction_limit_) : IdState::kNew;
+  return request_ids != nullptr ? request_ids->classify_id(request, newest_version, eviction_limit_) : IdState::kNew;
 }
 
 bool RequestQueue::is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const {

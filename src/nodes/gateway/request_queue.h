@@ -5,8 +5,11 @@
 #include "nodes/gateway/binding_proposer.h"
 #include "nodes/gateway/reply_history.h"
 #include "nodes/gateway/request_id_tracker.h"
+#include "nodes/gateway/station_requests.h"
 
 namespace peerex {
+
+class PlantMonitor;
 
 /// A gateway's requests for one unit: the read, the binding, the write and the result of each.
 ///
@@ -15,6 +18,7 @@ namespace peerex {
 class RequestQueue {
  public:
   static constexpr std::size_t kCapacity = 128;
+  static constexpr std::uint64_t kUnknownVersion = UINT64_MAX;
 
   struct Poll {
     SetpointPoll header;
@@ -32,6 +36,9 @@ class RequestQueue {
     std::int64_t queueing_cycles = 0;
     /// If it is null, only the controllers remember request ids.
     RequestIdTracker* request_ids = nullptr;
+    /// If these are null, a request in a station's mode does not depend on the other units.
+    StationRequests* station_requests = nullptr;
+    const PlantMonitor* monitor = nullptr;
   };
 
   RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
@@ -39,9 +46,11 @@ class RequestQueue {
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
   /// Returns false if the queue is full. Unless `is_valid`, the request only looks up the binding of its id.
   /// It has waited for up to `wait_cycles` for the gateway's step. A new version for it exceeds `known_version`, the
-  /// highest that the gateway knows of the unit, which a quorum can lack.
+  /// highest that the gateway knows of the unit, which a quorum can lack; in a station's mode, of any unit. In such a
+  /// mode, `named_version` is the version that the request's id names, which can be another unit's.
   [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true,
-                                 std::int64_t wait_cycles = 0, std::uint64_t known_version = 0);
+                                 std::int64_t wait_cycles = 0, std::uint64_t known_version = 0,
+                                 std::uint64_t named_version = kUnknownVersion);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
@@ -65,7 +74,8 @@ class RequestQueue {
   }
 
  private:
-  enum class Phase : std::uint8_t { kQueued, kReading, kBinding, kWriting };
+  /// Only AttemptKind::kConditional has kAwaitingWriters.
+  enum class Phase : std::uint8_t { kQueued, kReading, kBinding, kAwaitingWriters, kWriting };
 
   struct Attempt {
     ClientRequest request;
@@ -78,6 +88,10 @@ class RequestQueue {
     std::int64_t step_time = 0;
     /// As of its arrival: a version that the gateway learns after a pause can be that of a newer setpoint.
     std::uint64_t known_version = 0;
+    std::uint64_t named_version = kUnknownVersion;
+    /// From kAwaitingWriters on: the unit's version that met the condition, and the first poll that can end the phase.
+    std::uint64_t compared_version = 0;
+    std::int64_t decision_poll_number = 0;
     bool is_valid = true;
     bool was_paused = false;
     /// It waited in a pause of this gateway, and the other one has written a setpoint since it arrived.
@@ -113,12 +127,23 @@ class RequestQueue {
 
   [[nodiscard]] std::optional<ClientReply> advance_attempt(Attempt& attempt, const StepContext& context);
   /// Proposes a binding once the promises permit it. Returns the attempt's result if it must not get one.
-  [[nodiscard]] std::optional<ClientReply> propose_binding(const Attempt& attempt, std::uint64_t unit_version,
-                                                           BindingProposer& proposer,
-                                                           RequestIdTracker* request_ids) const;
-  /// Returns whether a new version for the attempt could replace a setpoint that is newer than an earlier attempt.
+  [[nodiscard]] std::optional<ClientReply> propose_binding(const Attempt& attempt, const ReplyHistory::Reading& reading,
+                                                           BindingProposer& proposer, const StepContext& context) const;
+  /// Returns the attempt's result if it must not write the version of its id's `chosen` binding.
+  [[nodiscard]] std::optional<ClientReply> check_binding(const Attempt& attempt, const ReplyHistory::Reading& reading,
+                                                         const Binding& chosen, const StepContext& context) const;
+  /// Returns whether the attempt could replace something that is newer than an earlier attempt, if the newest thing
+  /// that it would replace has `newest_version`.
   [[nodiscard]] RequestIdTracker::IdState classify_id(const Attempt& attempt, std::uint64_t unit_version,
+                                                      std::uint64_t newest_version,
                                                       RequestIdTracker* request_ids) const;
+  /// As classify_id(), for an id that has no binding. In a joint mode, a new version also replaces the station's
+  /// target.
+  [[nodiscard]] RequestIdTracker::IdState classify_unbound_id(const Attempt& attempt,
+                                                              const ReplyHistory::Reading& reading,
+                                                              const StepContext& context) const;
+  /// Returns the version that the attempt's id names, or kUnknownVersion.
+  [[nodiscard]] static std::uint64_t get_named_version(const Attempt& attempt, std::uint64_t unit_version);
   /// Returns whether the other gateway assigned `version` in `first_cycle` or later.
   [[nodiscard]] bool is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const;
   [[nodiscard]] std::uint64_t assign_version(std::uint64_t highest_version, Cycle version_cycle);

@@ -1,9 +1,13 @@
 #include "nodes/gateway/version_store.h"
 
+#include "core/request_id.h"
+
 namespace peerex {
 namespace {
 
 constexpr std::string_view kPath = "versions.store";
+/// Enough for several station requests between the generation of an id and its retry.
+constexpr std::size_t kReplacedVersionsPerUnit = 16;
 
 }  // namespace
 
@@ -24,9 +28,22 @@ VersionStore::VersionStore(const BootContext& context)
   }
 }
 
+std::uint64_t VersionStore::get_highest_version() const { return std::ranges::max(slots_, {}, &Slot::version).version; }
+
+std::optional<std::uint64_t> VersionStore::find_version(std::uint32_t hash) const {
+  if (hash == hash_version(0)) return 0;
+  for (const Slot& slot : slots_) {
+    if (hash_version(slot.version) == hash) return slot.version;
+  }
+  const auto replaced = std::ranges::find(replaced_versions_, hash, hash_version);
+  return replaced != replaced_versions_.end() ? std::optional(*replaced) : std::nullopt;
+}
+
 void VersionStore::raise_version(UnitId unit, std::uint64_t version) {
   Slot& slot = slots_[unit];
   if (version <= slot.version) return;
+  if (replaced_versions_.size() >= kReplacedVersionsPerUnit * slots_.size()) replaced_versions_.pop_front();
+  replaced_versions_.push_back(slot.version);
   slot = {version, plant_identifier_, unit};
   slot.checksum = slot.compute_checksum();
   is_changed_ = true;

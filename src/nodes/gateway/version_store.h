@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "nodes/gateway/best_effort_writer.h"
@@ -17,6 +19,9 @@ class VersionStore {
   explicit VersionStore(const BootContext& context);
 
   [[nodiscard]] std::uint64_t get_version(UnitId unit) const { return slots_[unit].version; }
+  [[nodiscard]] std::uint64_t get_highest_version() const;
+  /// Returns the version with this hash_version(), if it is 0, a unit's, or one of the last that have been replaced.
+  [[nodiscard]] std::optional<std::uint64_t> find_version(std::uint32_t hash) const;
   /// Ignores a lower `version`.
   void raise_version(UnitId unit, std::uint64_t version);
   /// Call it once in each step, after BestEffortWriter::handle_completions().
@@ -27,7 +32,7 @@ class VersionStore {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive.transfer_fixed(slots_);
-    archive(is_changed_, is_write_pending_);
+    archive(replaced_versions_, is_changed_, is_write_pending_);
   }
 
  private:
@@ -48,6 +53,8 @@ class VersionStore {
   std::int64_t plant_identifier_;
   /// Indexed by UnitId.
   std::vector<Slot> slots_;
+  /// The oldest is first.
+  std::deque<std::uint64_t> replaced_versions_;
   bool is_changed_ = false;
   bool is_write_pending_ = false;
 };

@@ -49,6 +49,7 @@ class VersionTracker {
 
   /// This object adds the versions of all statuses and of the other gateway's notices.
   [[nodiscard]] VersionStore& get_store() { return store_; }
+  [[nodiscard]] const VersionStore& get_store() const { return store_; }
   /// Returns whether a controller of `unit` can have taken an overdue write after it published `status`.
   [[nodiscard]] bool is_superseded(UnitId unit, const NodeStatus& status) const;
 

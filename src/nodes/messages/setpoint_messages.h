@@ -46,7 +46,8 @@ struct Binding {
   Ballot ballot = 0;
   /// 0: there is no binding.
   std::uint64_t version = 0;
-  /// hash_content() of the mode and value, which each attempt brings with it; or kExpiredContentHash.
+  /// hash_content() of the mode and value, which each attempt brings with it; or mark_skipped() of that; or
+  /// kExpiredContentHash.
   std::uint64_t content_hash = 0;
 
   bool operator==(const Binding&) const = default;
@@ -59,6 +60,9 @@ inline constexpr std::uint64_t kExpiredContentHash = mix_bits(~std::uint64_t{0})
   // Adding 0 turns -0 into 0.
   return mix_bits(std::bit_cast<std::uint64_t>(value_pu + 0.0)) + static_cast<std::uint64_t>(mode);
 }
+
+/// Returns the hash that binds the id of a request which the unit's mode excludes. Its version is never written.
+[[nodiscard]] constexpr std::uint64_t mark_skipped(std::uint64_t content_hash) { return ~content_hash; }
 
 /// A gateway sends a unit one poll in every cycle in which it has requests for that unit.
 struct SetpointPoll {

@@ -22,6 +22,12 @@ struct ControllerStatus {
   std::array<std::uint8_t, 3> padding{};
 };
 
+/// What a controller sends once it knows a target of the station. Until then it sends only the ControllerStatus.
+struct ControllerStatusDetail {
+  ControllerStatus status;
+  Setpoint station_target;
+};
+
 struct BridgeStatus {
   float command = 0;
   float trim = 0;

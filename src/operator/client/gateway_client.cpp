@@ -133,8 +133,10 @@ json GatewayClient::write_setpoint(const std::string& unit_name, json request) {
   const bool is_generated = !request.contains("request_id");
   const bool is_declared_retry = request.value("attempt", "") == "retry";
   const bool is_station = unit_name == kStationName;
-  if (is_generated && is_station) {
-    request["request_id"] = "station-" + generate_token();
+  const std::optional<ControlMode> mode = parse_enum<ControlMode>(request.value("mode", "voltage"));
+  if (is_generated && (is_station || (mode && is_station_mode(*mode)))) {
+    const auto version = status_.value(json::json_pointer("/station/version"), std::uint64_t{0});
+    request["request_id"] = make_command_request_id(version, generate_token());
     request["attempt"] = "first";
   } else if (is_generated) {
     // A stale version can be below the unit's eviction limit, and an id that names it would be expired at once.

@@ -193,12 +193,11 @@ export async function acknowledgeAlarms(selection) {
 /**
  * While the result is unknown, repeats the request with the same id through the other gateway, if that answers.
  * @param {string} path That of a unit's or the station's setpoint. @param {string} mode @param {number} valuePu
- * @param {number} [version] A unit's current version, by which a gateway recognises an attempt that arrives too late.
+ * @param {number} version The current version, by which a gateway recognises an attempt that arrives too late.
  * @returns {Promise<import("./types").SetpointReply>}
  */
 export async function writeSetpoint(path, mode, valuePu, version) {
-  const prefix = version === undefined ? "station" : `px-${version}`;
-  const requestId = `${prefix}-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  const requestId = `px-${version}-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   let origin = selectedOrigin;
   /** @type {(string | undefined)[]} */
   const reasons = [];

@@ -11,7 +11,7 @@ import { formatSetpoint } from "./quantities.js";
  * @property {Request | null} stepBase What a step changes; null while that is unknown.
  * @property {string} offHint What the mode "off" does.
  * @property {string} offNote Why that mode would not take effect at once, or "".
- * @property {boolean} [isStation]
+ * @property {number} [stationVersion] For the station: the version that a request id names.
  */
 
 /** @type {Record<string, number>} By mode, the size of one step. */
@@ -122,7 +122,7 @@ export function createSetpointForm(subject, path, className = "stack") {
     isWriting = true;
     showControls();
     showResult("Waiting for the controllers…");
-    const version = state.isStation ? undefined : (state.setpoint?.version ?? 0);
+    const version = state.stationVersion ?? state.setpoint?.version ?? 0;
     const reply = await writeSetpoint(path, request.mode, request.value_pu, version);
     isWriting = false;
     showControls();
@@ -160,7 +160,7 @@ export function createSetpointForm(subject, path, className = "stack") {
         showResult(`Replaced: another client has changed your setpoint, ${formatSetpoint(acknowledged)}.`, "warning");
       if (mode.length === 0) {
         mode.append(...Object.keys(setpoint_limits).map((name) => new Option(formatName(name), name)));
-        const initialMode = state.isStation ? state.stepBase?.mode : setpoint?.mode;
+        const initialMode = state.stationVersion === undefined ? setpoint?.mode : state.stepBase?.mode;
         // The modes of joint control are set for the whole station.
         mode.value = [initialMode, "voltage", "bus_voltage"].find((name) => name && name in setpoint_limits) ?? "";
       }

@@ -33,7 +33,7 @@ export function createStationPanel() {
         ...station,
         setpoint: stale ? null : setpoint,
         stepBase: stale ? null : isOff ? entry : setpoint,
-        isStation: true,
+        stationVersion: station.version,
         offHint: "Each unit keeps its voltage reference.",
         offNote: "",
       });

@@ -83,6 +83,8 @@ export interface SetpointReply {
 export interface Station extends SetpointLimits {
   mode: string;
   value_pu: number | null;
+  version: number;
+  stale: boolean;
   units: string[];
   bus_voltage_pu: number | null;
   reactive_power_pu: number | null;

@@ -55,13 +55,16 @@ RetryPolicy get_retry_policy(AttemptKind kind) {
   if (kind == AttemptKind::kFirst) return RetryPolicy::kFirst;
   if (kind == AttemptKind::kRetry) return RetryPolicy::kRetry;
   if (kind == AttemptKind::kAbandoned) return RetryPolicy::kAbandoned;
+  if (kind == AttemptKind::kConditional) return RetryPolicy::kConditional;
   return kind == AttemptKind::kOnly ? RetryPolicy::kNone : RetryPolicy::kPossible;
 }
 
 AttemptKind get_attempt_kind(const SetpointSubmission& submission) {
   if (submission.request_id.empty())
     return submission.returns_request_id ? AttemptKind::kOnly : AttemptKind::kAnonymous;
-  if (submission.declared_kind == AttemptKind::kAbandoned) return AttemptKind::kAbandoned;
+  if (submission.is_station_part || submission.declared_kind == AttemptKind::kAbandoned ||
+      submission.declared_kind == AttemptKind::kConditional)
+    return submission.declared_kind;
   return is_gateway_request_id(submission.request_id) ? AttemptKind::kRetry : submission.declared_kind;
 }
 
@@ -127,10 +130,13 @@ Awaitable<void> FrontEnd::log_result(nlohmann::json audit_report) {
   // The simulator may have stopped answering, and the log says `unknown` already.
   const bool is_timeout = audit_report["result"] == get_name(SetpointResult::kUnknown) &&
                           audit_report["reason"] == get_name(ReplyReason::kTimeout);
+  const bool is_acknowledged = audit_report["result"] == get_name(SetpointResult::kAcknowledged);
   const auto timer = std::make_shared<asio::steady_timer>(context_, kAuditTimeout);
   asio::co_spawn(context_, call_simulator(SimulatorCommand::kAudit, {{"audit", std::move(audit_report)}}),
-                 [timer](const std::exception_ptr& /*error*/, const nlohmann::json& /*reply*/) {
-                   timer->expires_at(WallTime::min());
+                 [timer, is_acknowledged](const std::exception_ptr& error, const nlohmann::json& /*reply*/) {
+                   // The simulator derives an acknowledgement itself, and if it has been killed, this process ends in
+                   // the wait.
+                   if (!error || !is_acknowledged) timer->expires_at(WallTime::min());
                  });
   return wait_for_timer(is_timeout ? nullptr : timer);
 }
@@ -153,10 +159,10 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
 }
 
 Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submission, nlohmann::json audit_report) {
-  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind, actor,
-               is_overloaded] = submission;
+  const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind, actor, is_overloaded,
+               is_station_part] = submission;
   const TimeNs start_ns = step_time_ns_;
-  const std::uint64_t known_version = model_.get_known_version(unit);
+  const std::uint64_t known_version = model_.get_request_id_version(unit, mode);
   SetpointOutcome outcome{
       .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
       .request_id = request_id.empty() ? make_gateway_request_id(known_version, generate_token()) : request_id,
@@ -178,7 +184,7 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
   }
   const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
   const WallTime decision_time = std::chrono::steady_clock::now();
-  const std::uint64_t arrival_version = get_version_at_arrival(unit, arrival_time);
+  const std::uint64_t arrival_version = get_version_at_arrival(unit, mode, arrival_time);
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   bool is_recorded = true;
@@ -220,14 +226,26 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
   if (may_reach_log && outcome.reply.result == SetpointResult::kUnknown) co_await wait_until_supersedable(arrival_time);
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
-  statistics_.add_result(outcome.reply.result, outcome.latency_ns);
+  if (!is_station_part) count_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
+}
+
+Awaitable<void> FrontEnd::finish_station_attempt(SetpointSubmission submission, SetpointResult result,
+                                                 TimeNs latency_ns) {
+  if (submission.declared_kind == AttemptKind::kAbandoned) co_return;
+  if (!submission.is_overloaded) count_result(result, latency_ns);
+  if (result == SetpointResult::kUnknown && !is_gateway_request_id(submission.request_id))
+    co_await notify_other_gateway(submission);
+}
+
+Awaitable<void> FrontEnd::notify_other_gateway(SetpointSubmission submission) {
+  const Layout& layout = model_.get_plant().layout;
+  const int index = layout.get_role_index(model_.get_gateway());
+  if (layout.gateway_count > 1) co_await report_abandoned_attempt(options_, 1 - index, submission, kRecordTimeout);
 }
 
 Awaitable<void> FrontEnd::record_unknown_result(SetpointSubmission submission, ClientRequest request,
                                                 bool is_recorded) {
-  const Layout& layout = model_.get_plant().layout;
-  const int index = layout.get_role_index(model_.get_gateway());
   const auto timer = std::make_shared<asio::steady_timer>(context_, kRecordTimeout);
   if (!is_recorded) {
     request.kind = AttemptKind::kAbandoned;
@@ -236,7 +254,7 @@ Awaitable<void> FrontEnd::record_unknown_result(SetpointSubmission submission, C
                      timer->expires_at(WallTime::min());
                    });
   }
-  if (layout.gateway_count > 1) co_await report_abandoned_attempt(options_, 1 - index, submission, kRecordTimeout);
+  if (!submission.is_station_part) co_await notify_other_gateway(submission);
   if (!is_recorded) co_await wait_for_timer(timer);
 }
 
@@ -261,10 +279,11 @@ Awaitable<bool> FrontEnd::is_superseded_in_pause(UnitId unit, WallTime arrival_t
       last_arrival_times_[unit] > arrival_time;
 }
 
-std::uint64_t FrontEnd::get_version_at_arrival(UnitId unit, WallTime arrival_time) {
+std::uint64_t FrontEnd::get_version_at_arrival(UnitId unit, ControlMode mode, WallTime arrival_time) {
   record_versions_before_pause();
   const auto pause = versions_before_pauses_.lower_bound(arrival_time);
-  return pause != versions_before_pauses_.end() ? pause->second[unit] : model_.get_known_version(unit);
+  if (pause == versions_before_pauses_.end()) return model_.get_request_id_version(unit, mode);
+  return is_station_mode(mode) ? std::ranges::max(pause->second) : pause->second[unit];
 }
 
 void FrontEnd::record_versions_before_pause() {
@@ -300,7 +319,7 @@ Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(C
   pending_requests_.push_back(pending);
   if (options_.log_timeout) spawn_task(watch_majority(pending));
   const UnrecordedAttempt attempt{request.unit, request.mode, request.value_pu, request_id,
-                                  model_.get_known_version(request.unit)};
+                                  model_.get_request_id_version(request.unit, request.mode)};
   const bool needs_record =
       has_request_id(request.kind) && !is_gateway_request_id(request_id) && std::isfinite(request.value_pu);
   if (needs_record) spawn_task(store_stalled_attempt(pending, attempt));
@@ -329,7 +348,7 @@ Awaitable<void> FrontEnd::store_lost_attempt(const SetpointSubmission& submissio
   const std::string& request_id = submission.request_id;
   if (request_id.empty() || is_gateway_request_id(request_id) || !std::isfinite(submission.value_pu)) co_return;
   unrecorded_attempts_.add_attempt({submission.unit, submission.mode, submission.value_pu, request_id,
-                                    get_version_at_arrival(submission.unit, submission.arrival_time)});
+                                    get_version_at_arrival(submission.unit, submission.mode, submission.arrival_time)});
   co_await unrecorded_attempts_.write_changes();
 }
 
@@ -343,8 +362,11 @@ Awaitable<bool> FrontEnd::record_stored_attempt(UnrecordedAttempt attempt) {
   // declared retry leaves unless it finds the id's binding.
   const std::optional<Setpoint> setpoint = co_await read_setpoint(attempt.unit, get_time());
   if (!setpoint) co_return false;
-  if (setpoint->version > attempt.known_version &&
-      hash_version(setpoint->version) != parse_version_hash(attempt.request_id)) {
+  // In a station's mode, the newer request can have skipped the unit or have gone to another.
+  const std::uint64_t station_version =
+      is_station_mode(attempt.mode) ? model_.get_request_id_version(attempt.unit, attempt.mode) : 0;
+  if (std::max(setpoint->version, station_version) > attempt.known_version &&
+      hash_version(std::max(setpoint->version, station_version)) != parse_version_hash(attempt.request_id)) {
     request.kind = AttemptKind::kRetry;
     const auto retry = co_await execute_request(request, attempt.request_id, get_time(), std::nullopt);
     if (retry->reply->result == SetpointResult::kUnknown && retry->reply->reason != ReplyReason::kRequestIdExpired)

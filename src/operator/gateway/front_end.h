@@ -51,11 +51,15 @@ struct SetpointSubmission {
   WallTime arrival_time;
   /// The reply tells the client the id that is generated for it, which it may then send again.
   bool returns_request_id = false;
-  /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst, kRetry or kAbandoned.
+  /// What the client declares of `request_id`: AttemptKind::kRetriable, kFirst, kRetry, kAbandoned or
+  /// kConditional.
   AttemptKind declared_kind = AttemptKind::kRetriable;
   Actor actor;
   /// The request is beyond the limit of its port. It writes nothing, and only its id is recorded.
   bool is_overloaded = false;
+  /// It is one unit's part of a station request, which has decided `declared_kind` and calls
+  /// FrontEnd::finish_station_attempt().
+  bool is_station_part = false;
 };
 
 struct SetpointOutcome {
@@ -100,6 +104,10 @@ class FrontEnd {
   [[nodiscard]] Awaitable<SetpointOutcome> submit_setpoint(SetpointSubmission submission);
   /// As submit_setpoint(), but the audit log gets only `audit_report`, before the attempt can have an effect.
   [[nodiscard]] Awaitable<SetpointOutcome> attempt_setpoint(SetpointSubmission submission, nlohmann::json audit_report);
+  /// Counts the result of a station request, and tells the other gateway of one that is unknown.
+  [[nodiscard]] Awaitable<void> finish_station_attempt(SetpointSubmission submission, SetpointResult result,
+                                                       TimeNs latency_ns);
+  void count_result(SetpointResult result, TimeNs latency_ns) { statistics_.add_result(result, latency_ns); }
   /// Stores an attempt that another host has not answered, until this gateway's step has recorded its id.
   [[nodiscard]] Awaitable<void> store_lost_attempt(const SetpointSubmission& submission);
   [[nodiscard]] bool has_stored_attempt(const SetpointSubmission& submission) const {
@@ -148,12 +156,14 @@ class FrontEnd {
 
   /// Returns whether a request has waited in a stopped process, and a newer write for `unit` may exist.
   [[nodiscard]] Awaitable<bool> is_superseded_in_pause(UnitId unit, WallTime arrival_time);
-  /// Returns a version of `unit` that each setpoint exceeds which was requested after `arrival_time`.
-  [[nodiscard]] std::uint64_t get_version_at_arrival(UnitId unit, WallTime arrival_time);
+  /// Returns a version of `unit`, or in a station's `mode` of any unit, that each setpoint exceeds which was requested
+  /// after `arrival_time`.
+  [[nodiscard]] std::uint64_t get_version_at_arrival(UnitId unit, ControlMode mode, WallTime arrival_time);
   /// Has both gateways record that an attempt of `submission` has ended as unknown. `is_recorded`: this gateway's step
   /// has given that result, and so has recorded it.
   [[nodiscard]] Awaitable<void> record_unknown_result(SetpointSubmission submission, ClientRequest request,
                                                       bool is_recorded);
+  [[nodiscard]] Awaitable<void> notify_other_gateway(SetpointSubmission submission);
   /// Call it before each change of the model's setpoints, and before reading versions_before_pauses_.
   void record_versions_before_pause();
   /// Returns the finished request, which has a reply.

@@ -33,14 +33,6 @@ bool is_addressed(const SetpointSubmission& submission, UnitId unit) {
   return submission.unit == kNoUnit || submission.unit == unit;
 }
 
-/// For the only attempt of an id, which the client never learns, these reasons mean that nothing is written.
-ClientReply make_final_reply(ClientReply reply) {
-  const bool is_unwritten = reply.reason == ReplyReason::kRequestIdExpired || reply.reason == ReplyReason::kNoQuorum ||
-                            reply.reason == ReplyReason::kOverloaded;
-  if (is_unwritten) reply.result = SetpointResult::kRefused;
-  return reply;
-}
-
 }  // namespace
 
 Awaitable<std::vector<Bytes>> SetpointCommands::handle_command(Command command, SetpointSubmission submission) {
@@ -84,13 +76,15 @@ ReplyReason SetpointCommands::select_point(const Command& command, const Setpoin
   const std::vector<UnitConfig>& units = model.get_plant().units;
   // A selection that has waited in the socket would take the versions of setpoints that are newer than itself.
   if (std::chrono::steady_clock::now() > submission.arrival_time + kMaxRequestAge) return ReplyReason::kTimeout;
-  Selection selection{command.value, submission.arrival_time + kSelectionTimeout,
-                      std::vector<std::string>(units.size())};
+  Selection selection{
+      command.value, submission.arrival_time + kSelectionTimeout,
+      make_gateway_request_id(model.get_request_id_version(submission.unit, submission.mode), generate_token()),
+      std::vector<std::uint64_t>(units.size())};
   for (const UnitId unit : get_unit_ids(model.get_plant().layout)) {
     if (!is_addressed(submission, unit)) continue;
     if (!is_valid_setpoint(units[unit].regulator, submission.mode, submission.value_pu))
       return ReplyReason::kInvalidValue;
-    selection.request_ids[unit] = make_gateway_request_id(model.get_known_version(unit), generate_token());
+    selection.versions[unit] = model.get_known_version(unit);
   }
   selections_[command.address] = std::move(selection);
   return ReplyReason::kNone;
@@ -98,29 +92,21 @@ ReplyReason SetpointCommands::select_point(const Command& command, const Setpoin
 
 Awaitable<ClientReply> SetpointCommands::execute_selection(Selection selection, SetpointSubmission submission,
                                                            nlohmann::json audit_report) {
-  // An id of this form is a declared retry, which a unit applies only while it has the id's version.
+  submission.request_id = selection.request_id;
+  submission.declared_kind = AttemptKind::kConditional;
   if (submission.unit != kNoUnit) {
-    submission.request_id = selection.request_ids[submission.unit];
     const SetpointOutcome outcome = co_await front_end_.attempt_setpoint(submission, audit_report);
-    co_return make_final_reply(outcome.reply);
+    co_return outcome.reply;
   }
   const PlantModel& model = front_end_.get_model();
-  // Otherwise only the unchanged units would take the target.
+  // The id names only the highest of the units' versions.
   for (const UnitId unit : get_unit_ids(model.get_plant().layout)) {
-    if (parse_version_hash(selection.request_ids[unit]) != hash_version(model.get_known_version(unit)))
-      co_return ClientReply{.result = SetpointResult::kRefused, .reason = ReplyReason::kRequestIdExpired};
+    if (selection.versions[unit] == model.get_known_version(unit)) continue;
+    front_end_.count_result(SetpointResult::kRefused, 0);
+    co_return ClientReply{.result = SetpointResult::kRefused, .reason = ReplyReason::kRequestIdExpired};
   }
-  const std::vector<ClientReply> replies =
-      co_await submit_to_all_units(front_end_, submission, selection.request_ids, audit_report);
-  std::set<SetpointResult> results;
-  for (const ClientReply& reply : replies) {
-    if (reply.reason != ReplyReason::kNotParticipating) results.insert(make_final_reply(reply).result);
-  }
-  // Joint control that no unit is in has ended already.
-  if (submission.mode == ControlMode::kHold && results.empty()) results.insert(SetpointResult::kAcknowledged);
-  if (results.empty())
-    co_return ClientReply{.result = SetpointResult::kRefused, .reason = ReplyReason::kNotParticipating};
-  co_return ClientReply{.result = results.size() == 1 ? *results.begin() : SetpointResult::kUnknown};
+  const StationOutcome outcome = co_await attempt_station_setpoint(front_end_, submission, audit_report);
+  co_return outcome.reply;
 }
 
 }  // namespace peerex

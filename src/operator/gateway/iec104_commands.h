@@ -22,8 +22,10 @@ class SetpointCommands {
   struct Selection {
     float value = 0;
     WallTime expiry_time;
-    /// By UnitId: ids that name the units' versions at the selection.
-    std::vector<std::string> request_ids;
+    /// It names the version at the selection.
+    std::string request_id;
+    /// By UnitId, the versions at the selection.
+    std::vector<std::uint64_t> versions;
   };
 
   /// `submission.unit` is kNoUnit for the station. Returns why the command could not be executed, or kNone.

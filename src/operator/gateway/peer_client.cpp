@@ -16,12 +16,15 @@ Awaitable<void> report_abandoned_attempt(const FrontEndOptions& options, int pee
                                          std::chrono::milliseconds timeout) {
   const std::string address = options.endpoints.get_address(peer_index);
   const int port = options.endpoints.http_port + peer_index;
-  const nlohmann::json body{{"value_pu", submission.value_pu},
-                            {"mode", get_name(submission.mode)},
-                            {"request_id", submission.request_id},
-                            {"attempt", "abandoned"}};
-  http::request<http::string_body> request(
-      http::verb::post, fmt::format("/api/v1/units/{}/setpoint", get_unit_name(submission.unit)), 11, body.dump());
+  const bool is_station = submission.unit == kNoUnit;
+  const nlohmann::json body{
+      {"value_pu", submission.value_pu},
+      {"mode", is_station ? get_name(get_station_mode(submission.mode)) : get_name(submission.mode)},
+      {"request_id", submission.request_id},
+      {"attempt", "abandoned"}};
+  const std::string target = is_station ? "station" : "units/" + get_unit_name(submission.unit);
+  http::request<http::string_body> request(http::verb::post, fmt::format("/api/v1/{}/setpoint", target), 11,
+                                           body.dump());
   request.set(http::field::host, fmt::format("{}:{}", address, port));
   request.set(http::field::authorization, "Bearer " + options.token);
   request.keep_alive(false);

@@ -4,15 +4,22 @@
 
 namespace peerex {
 
-/// Submits `submission` to all units at once. `request_ids` and the result are by UnitId. The audit log gets
-/// `audit_report` as in FrontEnd::attempt_setpoint().
-[[nodiscard]] Awaitable<std::vector<ClientReply>> submit_to_all_units(FrontEnd& front_end,
-                                                                      SetpointSubmission submission,
-                                                                      std::vector<std::string> request_ids,
-                                                                      nlohmann::json audit_report);
+struct StationOutcome {
+  /// The result of the whole request, without a version.
+  ClientReply reply;
+  /// Some units have acknowledged the request, and another attempt can complete it.
+  bool is_partial = false;
+  /// By UnitId.
+  std::vector<ClientReply> unit_replies;
+};
 
-/// Submits `submission`, whose mode is a station's, to all units at once with one request id. Returns the reply of
-/// POST /api/v1/station/setpoint. Writes nothing if the value is invalid for any unit.
+/// Submits `submission`, whose mode is a station's and which has a request id, to all units at once. The audit log gets
+/// `audit_report` as in FrontEnd::attempt_setpoint().
+[[nodiscard]] Awaitable<StationOutcome> attempt_station_setpoint(FrontEnd& front_end, SetpointSubmission submission,
+                                                                 nlohmann::json audit_report);
+
+/// As attempt_station_setpoint(), with the audit entry's result and the reply of POST /api/v1/station/setpoint. Writes
+/// nothing if the value is invalid for any unit.
 [[nodiscard]] Awaitable<HttpResponse> submit_station_setpoint(FrontEnd& front_end, SetpointSubmission submission);
 
 }  // namespace peerex

@@ -124,7 +124,22 @@ std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const Pl
 }
 
 std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant) {
-  return select_stored_setpoints(read_boot_states(directory, plant), plant);
+  std::vector<Setpoint> setpoints = select_stored_setpoints(read_boot_states(directory, plant), plant);
+  Setpoint target;
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    raise_station_target(target, setpoints[unit]);
+    for (int index = 0; index < int{kControllersPerUnit}; ++index) {
+      const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
+                                            get_store_identity(plant, unit));
+      if (header) raise_station_target(target, header->station_target);
+    }
+  }
+  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
+    if (!is_joint(setpoints[unit].mode)) continue;
+    setpoints[unit] = {setpoints[unit].version, target.value_pu, target.mode};
+    validate_stored_setpoint(plant, unit, setpoints[unit]);
+  }
+  return setpoints;
 }
 
 std::int64_t find_plant_identifier(const PlantDirectory& directory, const Layout& layout) {

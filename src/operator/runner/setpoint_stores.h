@@ -15,7 +15,8 @@ using BootStates = std::vector<std::vector<PeerState>>;
 /// Returns the setpoint with which each unit will start, or the plant file's if it has none.
 /// Throws InputError if that one or a newer one lies outside the plant file's limits.
 [[nodiscard]] std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const PlantConfig& plant);
-/// Returns select_stored_setpoints() of the directory's own stores.
+/// Returns select_stored_setpoints() of the directory's own stores. A unit in joint control has the mode and value of
+/// the station's target, which it follows.
 [[nodiscard]] std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant);
 
 /// Returns the directory's PlantConfig::identifier: the recorded one, else that of most stores, else a new one.

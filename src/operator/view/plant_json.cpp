@@ -153,6 +153,8 @@ json describe_station(const PlantModel& model) {
   for (const UnitId unit : station.units) units.push_back(get_unit_name(unit));
   json document{{"mode", get_name(station.mode)},
                 {"value_pu", station.target_pu},
+                {"version", model.get_request_id_version(kNoUnit, ControlMode::kHold)},
+                {"stale", station.is_stale},
                 {"units", std::move(units)},
                 {"bus_voltage_pu", widen_float(station.bus_voltage_pu)},
                 {"reactive_power_pu", widen_float(station.reactive_power_pu)}};

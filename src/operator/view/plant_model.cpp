@@ -72,6 +72,13 @@ void PlantModel::add_acknowledgement(UnitId unit, const Setpoint& setpoint) {
   if (setpoint.version > acknowledgements_[unit].setpoint.version) acknowledgements_[unit] = {setpoint};
 }
 
+std::uint64_t PlantModel::get_request_id_version(UnitId unit, ControlMode mode) const {
+  if (!is_station_mode(mode)) return get_known_version(unit);
+  std::uint64_t version = view_.highest_version;
+  for (const auto& acknowledgement : acknowledgements_) version = std::max(version, acknowledgement.setpoint.version);
+  return version;
+}
+
 bool PlantModel::is_node_stale(NodeId node) const {
   return view_.nodes[node].is_stale() || is_view_stale() || is_declared_dead(node);
 }
@@ -137,8 +144,15 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
   const Setpoint& acknowledged = acknowledgements_[unit].setpoint;
   if (summary.status && summary.status->setpoint.version < acknowledged.version)
     summary.status->setpoint = acknowledged;
-  summary.regulation = find_regulation(summary.status.value_or(ControllerStatus{}),
-                                       (summary.alarm_mask & get_alarm_bit(Alarm::kUnitTripped)) != 0);
+  // A unit in joint control follows the station's target, and holds its voltage without an order.
+  ControllerStatus followed = summary.status.value_or(ControllerStatus{});
+  const bool is_order_missing =
+      is_joint(followed.setpoint.mode) && (summary.alarm_mask & get_alarm_bit(Alarm::kOrderMissing)) != 0;
+  if (is_joint(followed.setpoint.mode)) raise_station_target(followed.setpoint, view_.station_target);
+  if (is_order_missing) followed.setpoint.mode = ControlMode::kHold;
+  summary.regulation = find_regulation(followed, (summary.alarm_mask & get_alarm_bit(Alarm::kUnitTripped)) != 0);
+  if (is_order_missing && summary.regulation.mode == ControlMode::kHold)
+    summary.regulation.note = "No order of a gateway arrives; the voltage is held";
   return summary;
 }
 

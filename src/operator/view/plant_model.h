@@ -78,6 +78,8 @@ class PlantModel {
   [[nodiscard]] std::uint64_t get_known_version(UnitId unit) const {
     return summarize_unit(unit).status.value_or(ControllerStatus{}).setpoint.version;
   }
+  /// Returns the version that a new request id names: in a station's mode the highest of the plant, else the unit's.
+  [[nodiscard]] std::uint64_t get_request_id_version(UnitId unit, ControlMode mode) const;
 
  private:
   struct UnitAlarms {

@@ -39,6 +39,8 @@ std::vector<Point> list_points(const PlantModel& model, bool is_current, std::in
              {station.bus_voltage_pu, static_cast<float>(station.target_pu), station.reactive_power_pu,
               static_cast<float>(station.mode)},
              model.get_alarm_mask(), model.are_alarms_stale());
+  // The measurements come from the current units alone, but any unit can have changed the target and the mode.
+  for (const std::size_t index : {1, 3}) measurements[index].is_stale |= station.is_stale;
   for (const UnitId unit : get_unit_ids(model.get_plant().layout)) {
     const UnitSummary summary = model.summarize_unit(unit);
     const Sample sample = summary.status.value_or(ControllerStatus{}).measurement;

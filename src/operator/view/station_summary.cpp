@@ -17,10 +17,11 @@ StationSummary summarize_station(const PlantModel& model) {
                                                                      .active_power_pu = sample.active_power_pu,
                                                                      .reactive_power_pu = sample.reactive_power_pu,
                                                                      .breaker_closed = sample.breaker_closed}});
+    station.is_stale |= summary.is_stale;
     if (is_joint(status.setpoint.mode)) station.units.push_back(unit);
   }
   const JointCoordinator coordinator(model.get_plant());
-  if (const std::optional<JointOrder> order = coordinator.compute_order(units)) {
+  if (const std::optional<JointOrder> order = coordinator.compute_order(units, model.get_view().station_target)) {
     station.mode = get_station_mode(order->target.mode);
     station.target_pu = order->target.value_pu;
   }

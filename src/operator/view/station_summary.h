@@ -9,6 +9,8 @@ struct StationSummary {
   StationMode mode = StationMode::kOff;
   /// NaN in mode kOff.
   double target_pu = NAN;
+  /// A unit whose setpoint the gateway does not know can have changed the mode, the target and `units`.
+  bool is_stale = false;
   /// The units that have a mode of joint control.
   std::vector<UnitId> units;
   /// NaN if the current units do not show them.

@@ -85,7 +85,9 @@ TimeNs EventInjector::get_next_event_time_ns() const {
 TimeNs EventInjector::get_acknowledgement_limit_ns() const {
   const Layout& layout = plant_.scenario.plant.layout;
   TimeNs limit_ns = kNever;
-  for (int index = 0; timeline_.is_waiting_for_acknowledgement() && index < layout.gateway_count; ++index) {
+  const bool is_waiting =
+      timeline_.is_waiting_for_acknowledgement() || operators_.is_awaiting_reply(plant_.segment_end_ns);
+  for (int index = 0; is_waiting && index < layout.gateway_count; ++index) {
     limit_ns =
         std::min(limit_ns, plant_.nodes[layout.get_node(NodeRole::kGateway, kNoUnit, index)].timer.get_release_ns());
   }
@@ -94,8 +96,7 @@ TimeNs EventInjector::get_acknowledgement_limit_ns() const {
 
 TimeNs EventInjector::send_operator_requests(TimeNs time_ns) {
   while (operators_.get_next_time_ns() <= time_ns) {
-    const OperatorTraffic::Request request = operators_.generate_request();
-    send_request(request.event, request.client_index);
+    if (const auto request = operators_.generate_request()) send_request(request->event, request->client_index);
   }
   return operators_.get_next_time_ns();
 }
@@ -127,8 +128,8 @@ void EventInjector::apply_transition(const EventTimeline::Transition& transition
   if (event.type == EventType::kGrandmasterLoss) update_time_source(transition.time_ns, event);
   if (disturbs_schedule(event, plant_.first_service_node)) update_irregular_time(event, transition);
   if (event.type == EventType::kSetpoint) {
-    if (!event.is_read) operators_.follow_setpoint(event.target, event.control_mode, event.value_pu);
-    send_request(event, static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count));
+    const auto client_index = static_cast<int>(transition.event_index % plant_.scenario.plant.layout.gateway_count);
+    operators_.add_foreign_request(event, send_request(event, client_index));
   }
   if (event.type == EventType::kTriggerRecord) {
     trigger_contacts_[event.target].close_contact(transition.time_ns, plant_.cycle_ns);
@@ -234,8 +235,7 @@ void EventInjector::update_irregular_time(const Event& event, const EventTimelin
 }
 
 void EventInjector::follow_setpoints(std::span<const Setpoint> setpoints) {
-  for (UnitId unit = 0; const Setpoint& setpoint : setpoints)
-    operators_.follow_setpoint(unit++, setpoint.mode, setpoint.value_pu);
+  for (UnitId unit = 0; const Setpoint& setpoint : setpoints) operators_.follow_setpoint(unit++, setpoint);
   std::ranges::fill(boot_counts_, get_first_boot_count(setpoints) + 1);
 }
 
@@ -243,7 +243,7 @@ void EventInjector::boot_node(NodeId node) {
   executor_.start_node(node, make_incarnation(plant_.scenario, node, boot_counts_[node]++));
 }
 
-void EventInjector::send_request(const Event& event, int client_index) {
+ClientRequest EventInjector::send_request(const Event& event, int client_index) {
   const RequestRow row = clients_.send_request(event, client_index,
                                                [&](NodeId node) { return plant_.nodes[node].condition.is_running(); });
   SimulatedNode& gateway = plant_.nodes[row.gateway];
@@ -251,6 +251,7 @@ void EventInjector::send_request(const Event& event, int client_index) {
     if (gateway.client_requests.empty()) gateway.first_request_ns = event.start_ns;
     gateway.client_requests.push_back(row.request);
   }
+  return row.request;
 }
 
 void EventInjector::release_evidence() {
@@ -263,6 +264,7 @@ void EventInjector::release_evidence() {
     plant_.apply_rows(evidence.get_rows());
     for (const StepEvidence::Notification& notification : evidence.notifications) {
       const auto* reply = std::get_if<ClientReply>(&notification);
+      if (reply != nullptr) operators_.add_reply(*reply, evidence.release_ns);
       const std::optional<std::string> request_id = reply ? clients_.handle_reply(*reply) : std::nullopt;
       if (!request_id) continue;
       timeline_.handle_acknowledgement(*request_id, evidence.release_ns, [&](Event& event) {

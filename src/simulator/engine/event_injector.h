@@ -91,7 +91,7 @@ class EventInjector {
   void resume_node(NodeId node, TimeNs now_ns);
   void update_irregular_time(const Event& event, const EventTimeline::Transition& transition);
   void boot_node(NodeId node);
-  void send_request(const Event& event, int client_index);
+  ClientRequest send_request(const Event& event, int client_index);
   [[nodiscard]] ProcessFault open_process_fault(const StepFailure& failure);
   /// While events wait for an acknowledgement, the release instant of the next gateway step; otherwise kNever.
   [[nodiscard]] TimeNs get_acknowledgement_limit_ns() const;

@@ -29,7 +29,7 @@ RequestRow SetpointClients::send_request(const Event& event, int client_index,
   const AttemptKind kind = get_attempt_kind(event);
   RequestRow row{
       .request = {attempt_id, derive_seed(0, request_id), event.value_pu, event.target, event.control_mode, kind,
-                  kind == AttemptKind::kRetry ? parse_version_hash(request_id) : parse_version_tag(request_id)},
+                  compares_version(kind) ? parse_version_hash(request_id) : parse_version_tag(request_id)},
       .gateway = event.gateway};
   request_id.copy(row.request_id.data(), row.request_id.size());
   for (int offset = 0; event.gateway == kNoNode && offset < layout.gateway_count; ++offset) {
@@ -47,6 +47,7 @@ AttemptKind SetpointClients::get_attempt_kind(const Event& event) const {
   if (event.retry_policy == RetryPolicy::kFirst) return AttemptKind::kFirst;
   if (event.retry_policy == RetryPolicy::kRetry) return AttemptKind::kRetry;
   if (event.retry_policy == RetryPolicy::kAbandoned) return AttemptKind::kAbandoned;
+  if (event.retry_policy == RetryPolicy::kConditional) return AttemptKind::kConditional;
   if (event.retry_policy == RetryPolicy::kNone) return AttemptKind::kOnly;
   const auto found = listed_attempt_counts_.find({event.request_id, event.target});
   return found != listed_attempt_counts_.end() && found->second > 1 ? AttemptKind::kRetriable : AttemptKind::kOnly;
