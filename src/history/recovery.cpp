@@ -53,6 +53,61 @@ std::vector<IndexRecord> read_index_log(const std::filesystem::path& path) {
   return records.empty() ? migrate_index_log(log) : records;
 }
 
+/// Returns the blocks of a closed segment in their written order, from the index that ends it, or none.
+std::vector<IndexRecord> read_closed_index(ByteView segment) {
+  std::vector<IndexRecord> records;
+  std::size_t block_bytes = 0;
+  std::size_t offset = segment.size();
+  while (offset >= block_bytes + sizeof(BlockEntry)) {
+    offset -= sizeof(BlockEntry);
+    const auto entry = load_value<BlockEntry>(&segment[offset]);
+    if (!is_valid_entry(entry)) return {};
+    block_bytes += entry.size;
+    records.push_back({entry});
+  }
+  if (offset != block_bytes) return {};
+  std::ranges::sort(records, {}, [](const IndexRecord& record) { return record.entry.offset; });
+  return records;
+}
+
+std::uint64_t parse_segment_number(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  return std::strtoull(name.c_str() + name.find('-') + 1, nullptr, 10);
+}
+
+/// Returns an upper bound of IndexRecord::start_ns. The earlier segments were closed before this one got its first
+/// block of a machine's rows, and no stream is ahead of another by a whole block.
+TimeNs estimate_start_ns(std::span<const IndexRecord> records) {
+  TimeNs end_ns = 0;
+  int machine_block_count = 0;
+  for (const IndexRecord& record : records) {
+    end_ns = std::max(end_ns, std::min(record.entry.last_time_ns, kNever - 1) + 1);
+    if (record.entry.stream == get_stream_id<MachineObservation>(0) && ++machine_block_count == 2) break;
+  }
+  return end_ns;
+}
+
+/// A checkpoint keeps its segments without their index logs, so they precede all that have one. Returns the blocks of
+/// each such segment. Erases from `paths` those that a gap follows, because retention has passed them.
+std::map<std::filesystem::path, std::vector<IndexRecord>> index_checkpoint_segments(
+    std::set<std::filesystem::path>& paths) {
+  std::map<std::filesystem::path, std::vector<IndexRecord>> indexes;
+  for (auto path = paths.begin(); path != paths.end(); ++path) {
+    if (!indexes.empty() && parse_segment_number(*path) != parse_segment_number(*std::prev(path)) + 1) {
+      paths.erase(paths.begin(), path);
+      indexes.clear();
+    }
+    if (exists(get_index_log_path(*path))) break;
+    const std::string content = read_file(*path);
+    std::vector<IndexRecord> records = read_closed_index(std::as_bytes(std::span(content)));
+    if (records.empty()) break;
+    const TimeNs start_ns = parse_segment_number(*path) == 0 ? 0 : estimate_start_ns(records);
+    for (IndexRecord& record : records) record.start_ns = start_ns;
+    indexes[*path] = std::move(records);
+  }
+  return indexes;
+}
+
 /// Waits for a killed writer's processes to exit. A writer that finishes meanwhile deletes the file.
 bool is_abandoned(const std::filesystem::path& buffer_path) {
   const FileDescriptor file = open_file(buffer_path, O_RDONLY);
@@ -84,9 +139,13 @@ class HistoryRecovery {
 
   /// Takes either the event stream's blocks or all others, because finish() copies the events to the main segments.
   void add_segments(const std::filesystem::path& directory, bool selects_events) {
-    for (const std::filesystem::path& path : list_segments(directory)) {
+    std::set<std::filesystem::path> paths = list_segments(directory);
+    std::map<std::filesystem::path, std::vector<IndexRecord>> indexes;
+    if (buffers_ && !selects_events) indexes = index_checkpoint_segments(paths);
+    for (const std::filesystem::path& path : paths) {
       if (progress_ && !selects_events && path.filename() < progress_->next_file_name) continue;
       std::vector<IndexRecord> records = read_index_log(get_index_log_path(path));
+      if (indexes.contains(path)) records = std::move(indexes[path]);
       if (!records.empty()) history_.format_version = records[0].format_version;
       const std::string content = exists(path) ? read_file(path) : "";
       if (buffers_) {
