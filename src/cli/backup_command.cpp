@@ -1,10 +1,33 @@
+#include <fmt/chrono.h>
+
 #include "cli/plant_command.h"
+#include "core/diagnostic.h"
 #include "core/error.h"
+#include "operator/client/gateway_client.h"
 #include "operator/plant/control_socket.h"
-#include "operator/runner/backup_file.h"
+#include "operator/runner/backup_content.h"
 
 namespace peerex {
 namespace {
+
+void reject_outdated_host(const PlantDirectory& directory) {
+  if (const std::optional<std::string> address = GatewayClient::find_running_host(directory)) {
+    throw InputError(
+        "the plant is running at {}, so the host in {} may lack some of its data; back it up on a running host",
+        *address, directory.get_path().string());
+  }
+}
+
+/// A host that does not answer can have had a later run.
+void warn_of_later_runs(const PlantDirectory& directory) {
+  const auto stop_time =
+      std::chrono::file_clock::to_sys(last_write_time(directory.get_state_directory() / "plant.json"));
+  print_diagnostic(
+      "peerex: the backup has the plant as this host stopped it, at {:%F %T} UTC. If other hosts have run it since, "
+      "back "
+      "it up on one of those.\n",
+      fmt::gmtime(std::chrono::system_clock::to_time_t(stop_time)));
+}
 
 class BackupCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
@@ -13,17 +36,27 @@ class BackupCommand : public PlantCommand {
   }
 
   int run_on_plant(const PlantDirectory& directory) override {
-    if (exists(path_)) throw InputError("{} exists; a backup never replaces a file", path_.string());
     if (!is_directory(absolute(path_).parent_path()))
       throw InputError("FILE {}: its directory does not exist", path_.string());
     if (!directory.is_running()) {
+      const bool is_host = exists(directory.get_host_path());
+      if (is_host) reject_outdated_host(directory);
       back_up_stopped_plant(directory, path_);
       fmt::print("Wrote {}, from the stopped plant.\n", path_.string());
+      if (is_host) warn_of_later_runs(directory);
       return 0;
     }
+    BackupOutput output(path_);
     synchronize_host(directory);
-    const nlohmann::json reply = receive_simulator_reply(
-        send_simulator_request(directory, SimulatorCommand::kBackup, {{"path", absolute(path_)}}).get());
+    const FileDescriptor connection =
+        send_simulator_request(directory, SimulatorCommand::kBackup, {{"path", absolute(path_)}});
+    nlohmann::json reply = receive_simulator_reply(connection.get());
+    // A running plant of release 0.4.0 writes to the path instead.
+    if (reply.contains("needs_file")) {
+      send_control_file(connection.get(), output.get_file());
+      reply = receive_simulator_reply(connection.get());
+      output.commit();
+    }
     fmt::print("Wrote {}, at plant time {:.0f} ms.\n", path_.string(), reply.at("plant_ms").get<double>());
     return 0;
   }

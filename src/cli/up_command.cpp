@@ -12,6 +12,7 @@
 #include "core/error.h"
 #include "core/resource_limits.h"
 #include "operator/distributed/plant_host.h"
+#include "operator/runner/backup_file.h"
 #include "operator/runner/cascade_runner.h"
 #include "plugin/library.h"
 
@@ -113,6 +114,7 @@ class UpCommand : public PlantCommand {
     if (plant_.allow_iec104_writes && !plant_.iec104_port)
       throw InputError("--allow-iec104-writes requires --iec104-port");
     std::ranges::for_each(plant_.dns_names, validate_dns_name);
+    complete_restore(directory);
     Scenario scenario = load_plant_scenario(directory);
     if (is_whole_cascade(scenario) && !placement_path_.empty()) {
       throw InputError("plant.station_count = {}: a running cascade needs one machine; omit --placement",
@@ -199,7 +201,7 @@ class UpCommand : public PlantCommand {
 
   /// The stored scenario has the earlier plant file's values, and would override those of a file that --set names.
   [[nodiscard]] bool uses_stored_scenario(const PlantDirectory& directory) const {
-    return scenario_path_.empty() && directory.has_state() &&
+    return scenario_path_.empty() && (directory.has_state() || exists(directory.get_scenario_path())) &&
            std::ranges::none_of(overrides_, [](const std::string& assignment) {
              return parse_override(assignment).contains("plant_file");
            });

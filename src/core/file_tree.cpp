@@ -44,6 +44,22 @@ void link_or_copy_file(const fs::path& source, const fs::path& destination) {
   copy_file(source, destination);
 }
 
+void move_tree(const fs::path& source, const fs::path& destination) {
+  std::error_code error;
+  rename(source, destination, error);
+  if (!error) return;
+  if (error != std::errc::cross_device_link) throw fs::filesystem_error("cannot rename", source, destination, error);
+  if (!is_directory(destination)) {
+    const fs::path temporary_path = destination.string() + ".tmp";
+    remove_all(temporary_path);
+    copy(source, temporary_path, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+    is_directory(temporary_path) ? sync_directory_tree(temporary_path) : sync_file(temporary_path);
+    rename(temporary_path, destination);
+    sync_directory(destination.parent_path());
+  }
+  remove_all(source);
+}
+
 void remove_empty_directory(const fs::path& path) {
   if (rmdir(path.c_str()) == 0) return;
   const int code = errno;

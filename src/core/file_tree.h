@@ -22,6 +22,10 @@ struct FileTree {
 /// systems. `destination` must not exist.
 void link_or_copy_file(const std::filesystem::path& source, const std::filesystem::path& destination);
 
+/// Renames a file or a tree. Between two file systems it makes a durable copy, which keeps symbolic links, and then
+/// deletes `source`; a second call completes an interrupted one.
+void move_tree(const std::filesystem::path& source, const std::filesystem::path& destination);
+
 /// Does nothing if `path` is missing, not empty, a symbolic link or a mount point.
 void remove_empty_directory(const std::filesystem::path& path);
 

@@ -1,6 +1,7 @@
 #include "operator/plant/control_socket.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -22,6 +23,16 @@ struct SocketAddress {
 
   FileDescriptor directory;
   sockaddr_un address{AF_UNIX};
+};
+
+constexpr int kFileTimeoutMs = 10'000;
+
+/// A packet of one byte, with room for one descriptor.
+struct FileMessage {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
 FileDescriptor create_socket(int flags) {
@@ -78,6 +89,29 @@ void synchronize_host(const PlantDirectory& directory) {
 
 bool send_control_packet(int connection, std::string_view packet) {
   return send(connection, packet.data(), packet.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+void send_control_file(int connection, const FileDescriptor& file) {
+  FileMessage message;
+  cmsghdr* const header = CMSG_FIRSTHDR(&message.header);
+  header->cmsg_len = CMSG_LEN(sizeof(int));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  const int descriptor = file.get();
+  std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  check_system_call(sendmsg(connection, &message.header, MSG_NOSIGNAL), "cannot send to the simulator");
+}
+
+FileDescriptor request_control_file(int connection) {
+  FileMessage message;
+  pollfd request{connection, POLLIN};
+  const bool has_packet = send_control_packet(connection, R"({"needs_file":true})") &&
+                          TEMP_FAILURE_RETRY(poll(&request, 1, kFileTimeoutMs)) > 0 &&
+                          recvmsg(connection, &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) > 0;
+  const cmsghdr* const header = has_packet ? CMSG_FIRSTHDR(&message.header) : nullptr;
+  if (header == nullptr || header->cmsg_type != SCM_RIGHTS || header->cmsg_len != CMSG_LEN(sizeof(int)))
+    throw std::runtime_error("the plant has not received the command's file");
+  return FileDescriptor(load_value<int>(reinterpret_cast<const std::byte*>(CMSG_DATA(header))));
 }
 
 std::optional<std::string> receive_control_packet(int connection, int flags) {

@@ -122,4 +122,9 @@ bool send_control_packet(int connection, std::string_view packet);
          command == kAudit || command == kChangeUser;
 }
 
+/// Sends the reply {"needs_file": true}, and waits for the client's send_control_file(). A path could name another file
+/// for the plant than for its client. Throws std::runtime_error.
+[[nodiscard]] FileDescriptor request_control_file(int connection);
+void send_control_file(int connection, const FileDescriptor& file);
+
 }  // namespace peerex

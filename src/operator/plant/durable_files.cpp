@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/file_tree.h"
+
 namespace peerex {
 
 namespace fs = std::filesystem;
@@ -9,10 +11,7 @@ namespace fs = std::filesystem;
 std::vector<fs::path> list_regular_files(const fs::path& directory) {
   std::vector<fs::path> paths;
   if (!is_present(directory) || !is_directory(directory)) return paths;
-  for (const fs::directory_entry& entry :
-       fs::recursive_directory_iterator(directory, fs::directory_options::follow_directory_symlink)) {
-    if (entry.is_regular_file()) paths.push_back(entry.path());
-  }
+  for (const fs::path& path : list_tree(directory).files) paths.push_back(directory / path);
   return paths;
 }
 

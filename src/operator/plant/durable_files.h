@@ -13,7 +13,7 @@ inline constexpr std::string_view kLegacyAgreementPath = "operator/agreement.bin
 /// Has a directory for each run that a return to a snapshot has ended.
 inline constexpr std::string_view kEndedRunsPath = "operator/ended";
 
-/// Returns the regular files below `directory`, which need not exist. Follows symbolic links.
+/// Returns the regular files below `directory`, which need not exist. See list_tree().
 [[nodiscard]] std::vector<std::filesystem::path> list_regular_files(const std::filesystem::path& directory);
 
 /// Returns the files of the state directory that, with the nodes' disks, are a plant's data on any machine.

@@ -3,28 +3,45 @@
 #include <functional>
 #include <map>
 
-#include "core/time.h"
 #include "operator/plant/plant_directory.h"
 
 // A backup is a plant's durable data, as a tar archive with Zstandard; see docs/backups.md.
 
 namespace peerex {
 
+/// Above the size of any file that a plant writes.
+inline constexpr std::size_t kMaxBackupEntryBytes = std::size_t{1} << 30;
+
 /// By its path in the plant's directory, the function that returns each file's content.
 using BackupFiles = std::map<std::string, std::function<std::string()>>;
 
-/// Returns all files of a backup but the nodes' disks, with the contents that they have now. No run has reached
-/// `cycle_limit`.
-[[nodiscard]] BackupFiles capture_state_files(const PlantDirectory& directory, Cycle cycle_limit);
+/// A new file that gets its name only when it is complete.
+class BackupOutput {
+ public:
+  /// Throws InputError if `path` exists.
+  explicit BackupOutput(std::filesystem::path path);
+  BackupOutput(const BackupOutput&) = delete;
+  BackupOutput& operator=(const BackupOutput&) = delete;
+  ~BackupOutput();
 
-/// Creates the file atomically and durably. Throws InputError if it exists, and std::runtime_error if a write fails.
-void write_backup(const std::filesystem::path& path, const BackupFiles& files);
+  [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
+  /// Makes the file durable under its name. Throws InputError if another one has taken that meanwhile.
+  void commit();
 
-/// Throws InputError if a plant is running in `directory`, or if that does not have a whole plant.
-void back_up_stopped_plant(const PlantDirectory& directory, const std::filesystem::path& path);
+ private:
+  std::filesystem::path path_;
+  std::string temporary_path_;
+  FileDescriptor file_;
+};
+
+/// Throws std::runtime_error, which names `path`, if a write fails.
+void write_backup(const FileDescriptor& file, const std::filesystem::path& path, const BackupFiles& files);
 
 /// Returns the number of files. Throws InputError, and leaves no file, if the backup is damaged or `directory` is not
 /// empty.
 std::size_t restore_backup(const std::filesystem::path& path, const PlantDirectory& directory);
+
+/// Finishes a restore that was interrupted after its commit. Throws InputError if one was interrupted earlier.
+void complete_restore(const PlantDirectory& directory);
 
 }  // namespace peerex

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "config/scenario.h"
+#include "core/diagnostic.h"
 #include "core/file_tree.h"
 #include "history/unavailable_files.h"
 
@@ -37,7 +38,7 @@ bool holds_history(const PlantDirectory& directory) {
 void move_reports(const std::filesystem::path& source, const std::filesystem::path& destination) {
   for (const char* const name : {"report.json", "report.html", "junit.xml", "original.report.json",
                                  "original.report.html", "original.junit.xml"}) {
-    if (exists(source / name)) rename(source / name, destination / name);
+    if (exists(source / name)) move_tree(source / name, destination / name);
   }
 }
 
@@ -53,14 +54,27 @@ void move_run(const PlantDirectory& directory, const std::filesystem::path& dest
   remove(destination / "replay.toml");
   link_or_copy_file(source / "replay.toml", destination / "replay.toml");
   move_reports(source, destination);
-  for (const std::filesystem::path& path :
-       {source / kInitialStateDirectory, directory.get_log_path(), source / "history"}) {
-    if (exists(path) && (moves_log || path != directory.get_log_path())) rename(path, destination / path.filename());
+  move_initial_state(directory, destination);
+  for (const std::filesystem::path& path : {directory.get_log_path(), source / "history"}) {
+    if (exists(path) && (moves_log || path != directory.get_log_path())) move_tree(path, destination / path.filename());
   }
   for (const std::filesystem::path& path : {destination, directory.get_state_directory(), source}) sync_directory(path);
 }
 
 }  // namespace
+
+void move_initial_state(const PlantDirectory& directory, const std::filesystem::path& destination) {
+  const std::filesystem::path path = directory.get_path() / kInitialStateDirectory;
+  try {
+    if (exists(path)) move_tree(path, destination / kInitialStateDirectory);
+  } catch (const std::system_error& error) {
+    // A copy has every record of a volume. The plant must start even if the earlier run cannot be replayed.
+    if (error.code() != std::errc::no_space_on_device) throw;
+    print_diagnostic("peerex: {} cannot be replayed: {}\n", destination.string(), error.what());
+    remove_all(destination / (std::string(kInitialStateDirectory) + ".tmp"));
+    remove_all(path);
+  }
+}
 
 void keep_previous_run(const PlantDirectory& directory, bool moves_log) {
   const std::filesystem::path& source = directory.get_path();

@@ -31,7 +31,6 @@ constexpr Cycle kMaxFirstCycle = 900'000'000'000'000;
 constexpr std::chrono::seconds kBackupWriteTimeout{10};
 
 constexpr const char* kOperatorSection = "operator";
-constexpr const char* kAuditSection = "audit";
 
 /// Prints the verdict of a run whose history or reports could not be stored.
 void report_unstored_run(const CheckResult& result, const std::system_error& error) {
@@ -83,13 +82,8 @@ void connect_replicated_audit_log(AuditLog& log, RunOptions& options) {
   };
 }
 
-/// A return to a snapshot keeps the audit log and the users. The acknowledgements go back with the alarms.
-void connect_local_audit_log(AuditService& audit, const nlohmann::json& return_entry, RunOptions& options) {
-  if (!options.restore_points.empty()) {
-    std::string text;
-    load_state_bytes(options.restore_points.front()->checkpoint->get_section(kAuditSection), text);
-    audit.complete_snapshot_restore(return_entry, nlohmann::json::parse(text));
-  }
+/// A snapshot has the acknowledgements, but neither the entries nor the users; see log_snapshot_return().
+void connect_local_audit_log(AuditService& audit, RunOptions& options) {
   options.checkpoints.add_sections = [&audit](Checkpoint& checkpoint) {
     checkpoint.sections[kAuditSection] = save_state_bytes(audit.get_log().get_state().get_acknowledgements().dump());
   };
@@ -105,7 +99,7 @@ void connect_audit_log(AuditService& audit, const PlantConfig& plant, const Plan
   if (hooks.exchange_inputs) {
     connect_replicated_audit_log(audit.get_log(), options);
   } else {
-    connect_local_audit_log(audit, hooks.return_audit_entry, options);
+    connect_local_audit_log(audit, options);
   }
   audit.get_log().write_lines();
 }

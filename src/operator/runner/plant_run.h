@@ -10,6 +10,9 @@
 
 namespace peerex {
 
+/// The section of a checkpoint with the state of the audit log.
+inline constexpr const char* kAuditSection = "audit";
+
 /// Runs and reports one scenario, and returns the result of its check.
 using RunFunction = std::function<CheckResult(const Scenario&, const RunOptions&)>;
 
@@ -24,8 +27,6 @@ struct PlantRunHooks {
   std::function<void(Cycle)> on_finish;
   /// Optional; takes a request to return to a snapshot, and its connection. Throws InputError to refuse it.
   std::function<void(const nlohmann::json& request, FileDescriptor& socket)> on_return_request;
-  /// If the run continues from a snapshot: the "audit" of that request.
-  nlohmann::json return_audit_entry;
   /// The run's further faults get at least this id.
   std::int64_t min_fault_id = 0;
   /// Optional; called at the start, and last in each callback up to the one that stops the run. Returns the

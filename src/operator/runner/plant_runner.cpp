@@ -8,6 +8,7 @@
 #include "operator/plant/exit_report.h"
 #include "operator/runner/cycle_marker.h"
 #include "operator/runner/earlier_runs.h"
+#include "operator/runner/ended_runs.h"
 #include "operator/runner/initial_state.h"
 #include "operator/runner/setpoint_stores.h"
 #include "operator/runner/store_migration.h"
@@ -85,6 +86,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   prepare_run(options);
   ended_cycle_limit_ = scenario_.plant.timing.first_cycle;
   AuditLog audit_log(front_end_.directory);
+  try_write(options, [&] { log_snapshot_return(front_end_.directory, audit_log); });
   PlantRunHooks hooks{.accept_connection = [&] { return accept_control_connection(control_listener_); },
                       .on_cycle =
                           [&](Cycle cycle) {
@@ -99,7 +101,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
                               throw InputError("the plant is already returning to {}", next_snapshot_->name);
                             next_snapshot_ =
                                 load_snapshot(front_end_.directory, request.at("name"), scenario_, options);
-                            hooks.return_audit_entry = request.at("audit");
+                            return_audit_entry_ = request.at("audit");
                             return_socket_ = std::move(socket);
                           },
                       .cascade_link = cascade_link_,
@@ -107,9 +109,11 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   const std::vector<int> cpus = get_allowed_cpus();
   CheckResult result = execute_plant_run(scenario_, options, max_event_count_, run, hooks);
   Verdict verdict = result.verdict;
+  bool has_ended_run = false;
   while (next_snapshot_ && !has_stop_signal() && !has_exit_listener()) {
+    has_ended_run = true;
     set_allowed_cpus(cpus);
-    hooks.on_ready = [this, reply = format_json(prepare_return(result.verdict, options))] {
+    hooks.on_ready = [this, reply = prepare_return(result.verdict, audit_log, options)] {
       send_control_packet(std::exchange(return_socket_, {}).get(), reply);
     };
     // The ids of an ended run must end no fault.
@@ -119,7 +123,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   }
   std::string text =
       fmt::format("Verdict: {} ({})\n", get_name(result.verdict), make_printable(describe_verdict(result)));
-  if (!front_end_.snapshot_name.empty()) {
+  if (has_ended_run) {
     const std::string total_text = fmt::format("Verdict since `up`: {}\n", get_name(verdict));
     fmt::print("{}", total_text);
     text += total_text;
@@ -137,10 +141,30 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   return state_.exit_status;
 }
 
-nlohmann::json PlantRunner::prepare_return(Verdict verdict, RunOptions& options) {
+std::string PlantRunner::prepare_return(Verdict verdict, AuditLog& audit_log, RunOptions& options) {
   const PlantDirectory& directory = front_end_.directory;
   const Snapshot snapshot = *std::exchange(next_snapshot_, std::nullopt);
-  const PlantDirectory ended_run = return_to_snapshot(directory, snapshot, options);
+  const TimeNs time_ns = snapshot.restore_points.front()->checkpoint->time_ns;
+  const PlantDirectory ended_run = directory.get_next_ended_run();
+  std::optional<DirectoryChange> change;
+  try {
+    const TimingConfig& timing = snapshot.scenario.plant.timing;
+    extend_cycle_limit(timing.first_cycle + time_ns / from_us(timing.cycle_us));
+    prepare_snapshot_return(directory, ended_run, snapshot, return_audit_entry_, change.emplace(directory.get_path()));
+  } catch (const std::runtime_error& error) {
+    change.reset();
+    const std::string message =
+        fmt::format("the return to {} failed, so the plant has started a new run with its present data: {}",
+                    snapshot.name, error.what());
+    options.on_warning(message + '\n');
+    return_audit_entry_.update({{"result", "refused"}, {"reason", message}});
+    audit_log.append_entry(return_audit_entry_);
+    prepare_restart(options);
+    return format_unavailable_reply(message);
+  }
+  change->commit();
+  try_write(options, [&] { log_snapshot_return(directory, audit_log); });
+  continue_from_snapshot(directory, ended_run, snapshot, options);
   scenario_ = snapshot.scenario;
   const PlantDirectory initial_state(directory.get_path() / kInitialStateDirectory);
   select_initial_setpoints(read_stored_setpoints(initial_state, scenario_.plant), scenario_, options);
@@ -149,14 +173,25 @@ nlohmann::json PlantRunner::prepare_return(Verdict verdict, RunOptions& options)
   fmt::print("Run {} continues from the snapshot {}; the run above is kept in {}.\n", front_end_.run_number,
              snapshot.name, ended_run.get_path().string());
   std::fflush(stdout);
-  return {{"verdict", get_name(verdict)},
-          {"ended_run", ended_run.get_path()},
-          {"number", front_end_.run_number},
-          {"plant_ms", to_ms(snapshot.restore_points.front()->checkpoint->time_ns)}};
+  return format_json({{"verdict", get_name(verdict)},
+                      {"ended_run", ended_run.get_path()},
+                      {"number", front_end_.run_number},
+                      {"plant_ms", to_ms(time_ns)}});
+}
+
+void PlantRunner::prepare_restart(RunOptions& options) {
+  release_start_space(front_end_.directory);
+  keep_previous_run(front_end_.directory, false);
+  scenario_.events.clear();
+  scenario_.initial_state.clear();
+  front_end_.snapshot_name.clear();
+  options.restore_points.clear();
+  prepare_run(options);
 }
 
 void PlantRunner::prepare_run(RunOptions& options) {
   const PlantDirectory& directory = front_end_.directory;
+  try_write(options, [&] { repair_ended_runs(directory); });
   if (scenario_.station) {
     // The initial setpoints are those of the whole cascade.
     options.simulation.stored_setpoints = read_stored_setpoints(directory, scenario_.plant);

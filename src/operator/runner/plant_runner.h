@@ -47,7 +47,9 @@ class PlantRunner {
   void prepare_run(RunOptions& options);
   /// Makes `options` continue from next_snapshot_, after a run that has ended with `verdict`. Returns the reply for
   /// the request.
-  [[nodiscard]] nlohmann::json prepare_return(Verdict verdict, RunOptions& options);
+  [[nodiscard]] std::string prepare_return(Verdict verdict, AuditLog& audit_log, RunOptions& options);
+  /// Makes `options` start a new run on the present disks, after a return that has failed.
+  void prepare_restart(RunOptions& options);
   void extend_cycle_limit(Cycle cycle);
 
   Scenario scenario_;
@@ -63,6 +65,7 @@ class PlantRunner {
   /// Set from a request to return until the present run has ended.
   std::optional<Snapshot> next_snapshot_;
   FileDescriptor return_socket_;
+  nlohmann::json return_audit_entry_;
 };
 
 }  // namespace peerex

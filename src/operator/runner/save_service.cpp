@@ -2,6 +2,7 @@
 
 #include "core/error.h"
 #include "operator/plant/control_socket.h"
+#include "operator/runner/backup_content.h"
 #include "operator/runner/snapshots.h"
 
 namespace peerex {
@@ -49,7 +50,6 @@ void SaveService::begin_request(TimeNs time_ns) {
   if (waiting_requests_.empty()) return;
   request_ = std::move(waiting_requests_.front());
   waiting_requests_.pop_front();
-  if (!request_->arguments.contains("path")) return;
   const TimingConfig& timing = scenario_.plant.timing;
   try {
     write_state_files_();
@@ -80,19 +80,11 @@ json SaveService::save_files(Request& request, const Checkpoint& checkpoint,
                              const std::vector<std::string>& paths) const {
   json reply{{"plant_ms", to_ms(checkpoint.time_ns)}};
   if (!request.arguments.contains("path")) {
-    save_snapshot(directory_, request.arguments.at("name"), scenario_, checkpoint.time_ns, paths);
+    save_snapshot(directory_, request.arguments.at("name"), scenario_, checkpoint.time_ns, paths, request.files);
     return reply;
   }
-  for (NodeId node = 0; const SavedFiles& disk : checkpoint.disks.get()) {
-    const std::filesystem::path node_path = PlantDirectory({}).get_node_directory(scenario_.plant.layout, node++);
-    for (const SavedFile& file : disk) {
-      request.files[node_path / file.path] = [&] {
-        const StateBytes content = read_saved_file(file, *checkpoint.contents);
-        return std::string(reinterpret_cast<const char*>(content.data()), content.size());
-      };
-    }
-  }
-  write_backup(request.arguments["path"].get<std::string>(), request.files);
+  add_running_disks(request.files, directory_, scenario_.plant.layout, checkpoint);
+  write_backup(request_control_file(request.socket.get()), request.arguments["path"].get<std::string>(), request.files);
   return reply;
 }
 

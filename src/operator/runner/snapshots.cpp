@@ -2,11 +2,17 @@
 
 #include <nlohmann/json.hpp>
 #include <regex>
+#include <set>
 
 #include "core/error.h"
-#include "operator/plant/durable_files.h"
-#include "operator/runner/initial_state.h"
+#include "core/file_tree.h"
+#include "core/state_archive.h"
+#include "operator/audit/acknowledgement_changes.h"
+#include "operator/audit/audit_permissions.h"
+#include "operator/runner/ended_runs.h"
 #include "operator/runner/plant_run.h"
+#include "operator/service/unarchived_index.h"
+#include "storage/directory_restoration.h"
 
 namespace peerex {
 namespace {
@@ -17,24 +23,56 @@ using nlohmann::json;
 constexpr int kFormatVersion = 1;
 constexpr const char* kDescriptionName = "snapshot.json";
 constexpr const char* kScenarioName = "scenario.toml";
+/// These files describe the records on the nodes' disks, so they go back together with those.
+constexpr std::array kRecordStateNames{"operator/settled.bin", "operator/triggers.bin", "operator/unarchived.bin"};
+/// For the reports of the run that a return ends, and for directories.
+constexpr std::uintmax_t kReturnMarginBytes = 4 << 20;
 
 fs::path get_snapshots_path(const PlantDirectory& directory) { return directory.get_state_directory() / "snapshots"; }
 
-/// None of these files is ever changed in place. A symbolic link is linked itself.
-void link_files(const fs::path& source, const std::vector<fs::path>& paths, const fs::path& destination) {
-  for (const fs::path& path : paths) {
-    const fs::path link = destination / path.lexically_relative(source);
-    create_directories(link.parent_path());
-    create_hard_link(path, link);
+fs::path get_unlogged_return_path(const PlantDirectory& directory) {
+  return directory.get_state_directory() / "unlogged_return.json";
+}
+
+/// None of the files that a snapshot links is ever changed in place. A symbolic link is linked itself.
+void link_entry(const fs::path& source, const fs::path& destination) {
+  create_directories(destination.parent_path());
+  is_symlink(source) ? copy_symlink(source, destination) : link_or_copy_file(source, destination);
+}
+
+void link_directory(const fs::path& source, const fs::path& destination) {
+  if (!exists(source)) return;
+  // An empty directory tells a lost disk from that of a new node.
+  create_directories(destination);
+  for (const fs::directory_entry& entry : fs::directory_iterator(source))
+    (entry.is_directory() ? link_directory : link_entry)(entry, destination / entry.path().filename());
+}
+
+/// Leaves the files that already have their content, so that the records need no space.
+void add_snapshot_disks(const PlantDirectory& directory, const Snapshot& snapshot, DirectoryChange& change) {
+  const Checkpoint& checkpoint = *snapshot.restore_points.front()->checkpoint;
+  const Layout& layout = snapshot.scenario.plant.layout;
+  for (NodeId node = 0; const SavedFiles& disk : get_valid_disks(checkpoint, layout)) {
+    const fs::path node_name = PlantDirectory({}).get_node_directory(layout, node++);
+    const fs::path node_path = directory.get_path() / node_name;
+    const std::vector<fs::path> old_paths = list_tree(node_path).files;
+    std::set<fs::path> removed_paths(old_paths.begin(), old_paths.end());
+    for (const SavedFile& file : disk) {
+      const fs::path path = node_path / file.path;
+      if (removed_paths.erase(file.path) == 0 || file_size(path) != file.size ||
+          compute_content_id(read_file_bytes(path)) != file.id)
+        change.write_file(node_name / file.path, [&] { return read_saved_text(file, checkpoint); });
+    }
+    for (const fs::path& path : removed_paths) change.remove_tree(node_name / path);
   }
 }
 
-void link_initial_state(const fs::path& source, const fs::path& destination) {
-  if (!exists(source / kInitialStateDirectory)) return;
-  // An empty directory tells a lost disk from that of a new node.
-  copy(source / kInitialStateDirectory, destination / kInitialStateDirectory,
-       fs::copy_options::recursive | fs::copy_options::directories_only);
-  link_files(source, list_regular_files(source / kInitialStateDirectory), destination);
+/// Lists the records of the confirmed triggers that have no outcome, as the next start would.
+void store_unarchived_records(const PlantDirectory& directory, const PlantConfig& plant) {
+  UnarchivedIndex index(directory, plant);
+  for (const RecordObservation& report : TriggerJournal(directory, plant).list_unarchived_records())
+    index.add_observation(kNoNode, report);
+  index.write_changes();
 }
 
 }  // namespace
@@ -60,16 +98,18 @@ json list_snapshots(const PlantDirectory& directory) {
 }
 
 void save_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& scenario, TimeNs time_ns,
-                   const std::vector<std::string>& paths) {
+                   const std::vector<std::string>& paths, const BackupFiles& state_files) {
   const fs::path path = get_snapshot_path(directory, name);
   if (exists(path)) throw InputError("the snapshot {} exists; choose another name, or delete {}", name, path.string());
   const fs::path temporary_path = path.string() + ".tmp";
   remove_all(temporary_path);
-  std::vector<fs::path> sources;
-  sources.reserve(paths.size());
-  for (const std::string& relative_path : paths) sources.push_back(directory.get_path() / relative_path);
-  link_files(directory.get_path(), sources, temporary_path);
-  link_initial_state(directory.get_path(), temporary_path);
+  for (const std::string& relative_path : paths)
+    link_entry(directory.get_path() / relative_path, temporary_path / relative_path);
+  link_directory(directory.get_path() / kInitialStateDirectory, temporary_path / kInitialStateDirectory);
+  create_directory(PlantDirectory(temporary_path).get_state_directory());
+  for (const char* state_name : kRecordStateNames) {
+    if (state_files.contains(state_name)) replace_file(temporary_path / state_name, state_files.at(state_name)());
+  }
   Scenario stored_scenario = scenario;
   stored_scenario.initial_state.clear();
   replace_file(temporary_path / kScenarioName, format_scenario(stored_scenario));
@@ -83,7 +123,7 @@ void save_snapshot(const PlantDirectory& directory, const std::string& name, con
 }
 
 Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& running_scenario,
-                       RunOptions options) {
+                       RunOptions options) try {
   const fs::path path = get_snapshot_path(directory, name);
   if (!exists(path / kDescriptionName))
     throw InputError("there is no snapshot {}; `peerex snapshot list` names them", name);
@@ -91,6 +131,10 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
   if (!has_same_plant(snapshot.scenario, running_scenario)) {
     throw InputError("the snapshot {} has other plant settings than the running plant; start that with those of {}",
                      name, (path / kScenarioName).string());
+  }
+  if (snapshot.scenario.plant.identifier != running_scenario.plant.identifier) {
+    throw InputError(
+        "another plant has saved the snapshot {}; use it in a plant that is restored from that one's backup", name);
   }
   snapshot.scenario.plant.has_used_disks = exists(path / kInitialStateDirectory);
   if (snapshot.scenario.plant.has_used_disks)
@@ -103,32 +147,59 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
     throw InputError("the snapshot {} cannot be used: {}", name,
                      causes.empty() ? "its checkpoint is missing" : causes.substr(0, causes.find('\n')));
   }
+  const std::uintmax_t needed_bytes = estimate_ended_run_bytes(directory) + kReturnMarginBytes;
+  if (const std::uintmax_t free_bytes = space(directory.get_state_directory()).available; free_bytes < needed_bytes) {
+    throw InputError("a return needs {} MiB to keep the present run, but {} has only {} MiB free",
+                     (needed_bytes >> 20) + 1, directory.get_path().string(), free_bytes >> 20);
+  }
   return snapshot;
+} catch (const std::system_error& error) {
+  throw InputError("cannot return to the snapshot {}: {}", name, error.what());
 }
 
-PlantDirectory return_to_snapshot(const PlantDirectory& directory, const Snapshot& snapshot, RunOptions& options) {
-  const fs::path& root = directory.get_path();
-  PlantDirectory ended_run = directory.get_next_ended_run();
-  // The disks are copied, so that the plant has them if it is killed here.
-  copy_node_disks(directory, ended_run);
-  if (exists(directory.get_unarchived_index_path()))
-    copy_file(directory.get_unarchived_index_path(), ended_run.get_unarchived_index_path());
-  create_hard_link(root / "replay.toml", ended_run.get_path() / "replay.toml");
-  for (const std::string_view name : std::to_array<std::string_view>(
-           {"report.json", "report.html", "junit.xml", kInitialStateDirectory, "history"})) {
-    if (exists(root / name)) rename(root / name, ended_run.get_path() / name);
+void prepare_snapshot_return(const PlantDirectory& directory, const PlantDirectory& ended_run, const Snapshot& snapshot,
+                             const json& audit_entry, DirectoryChange& change) {
+  store_unarchived_records(directory, snapshot.scenario.plant);
+  add_ended_run(directory, ended_run, change);
+  add_snapshot_disks(directory, snapshot, change);
+  const fs::path path = get_snapshot_path(directory, snapshot.name);
+  for (const char* name : kRecordStateNames) {
+    change.remove_tree(name);
+    if (is_present(path / name)) change.copy_file(path / name, name);
   }
-  directory.sync_files();
+  std::string acknowledgements;
+  load_state_bytes(snapshot.restore_points.front()->checkpoint->get_section(kAuditSection), acknowledgements);
+  const json unlogged_return{{"entry", audit_entry}, {"acknowledgements", json::parse(acknowledgements)}};
+  change.write_file(get_unlogged_return_path(PlantDirectory({})), unlogged_return.dump(), kAuditFileMode);
+  change.prepare();
+}
 
+void continue_from_snapshot(const PlantDirectory& directory, const PlantDirectory& ended_run, const Snapshot& snapshot,
+                            RunOptions& options) {
+  const fs::path& root = directory.get_path();
+  finish_ended_run(directory, ended_run);
   clear_run_directory(root, ExistingRun::kKeepNodeData);
   const fs::path path = get_snapshot_path(directory, snapshot.name);
-  for (const char* name : {"checkpoints", "history"}) link_files(path, list_regular_files(path / name), root);
-  link_initial_state(path, root);
+  for (const std::string_view name :
+       std::to_array<std::string_view>({"checkpoints", "history", kInitialStateDirectory}))
+    link_directory(path / name, root / name);
   options.existing_run = ExistingRun::kClaimed;
   options.prepare_directory = nullptr;
   options.restore_points = snapshot.restore_points;
   options.checkpoints.inputs = read_file(get_run_inputs_path(root));
-  return ended_run;
+}
+
+void log_snapshot_return(const PlantDirectory& directory, AuditLog& log) {
+  const fs::path path = get_unlogged_return_path(directory);
+  if (!exists(path)) return;
+  json unlogged_return = json::parse(read_file(path));
+  json changes = make_merge_patch(log.get_state().get_acknowledgements(), unlogged_return.at("acknowledgements"));
+  unlogged_return["entry"]["result"] = "applied";
+  log.append_entry(unlogged_return["entry"], {{"acknowledgements", std::move(changes)}});
+  // A log that cannot be written keeps the entry in memory. A later start must not take newer acknowledgements back.
+  std::ignore = log.sync_lines();
+  remove(path);
+  sync_directory(path.parent_path());
 }
 
 }  // namespace peerex

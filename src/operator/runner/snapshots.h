@@ -2,7 +2,9 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "operator/plant/plant_directory.h"
+#include "core/directory_change.h"
+#include "operator/audit/audit_log.h"
+#include "operator/runner/backup_file.h"
 #include "simulator/runner/restore_point.h"
 
 // A snapshot is a named checkpoint of a running plant, with all that a run needs to continue from it.
@@ -14,9 +16,10 @@ namespace peerex {
 /// Returns the "name", "plant_ms" and "unix_s" of each snapshot, oldest first.
 [[nodiscard]] nlohmann::json list_snapshots(const PlantDirectory& directory);
 
-/// Keeps links to the files `paths` of the checkpoint at `time_ns`, in the run of `scenario`. Atomic and durable.
+/// Keeps links to the files `paths` of the checkpoint at `time_ns`, in the run of `scenario`. `state_files` are those
+/// of capture_state_files() at that instant. Atomic and durable.
 void save_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& scenario, TimeNs time_ns,
-                   const std::vector<std::string>& paths);
+                   const std::vector<std::string>& paths, const BackupFiles& state_files);
 
 struct Snapshot {
   std::string name;
@@ -25,12 +28,22 @@ struct Snapshot {
   std::vector<std::shared_ptr<const RestorePoint>> restore_points;
 };
 
-/// Changes no file. Throws InputError if the snapshot is missing, damaged, or of another build or plant.
+/// Changes no file. Throws InputError if the snapshot is missing, damaged, or of another build or plant, or
+/// if the disk has no space for a return.
 [[nodiscard]] Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
                                      const Scenario& running_scenario, RunOptions options);
 
-/// Keeps the directory's finished run, with its nodes' disks, as an ended run. Then makes `options` continue from
-/// `snapshot`. Returns the ended run's directory.
-PlantDirectory return_to_snapshot(const PlantDirectory& directory, const Snapshot& snapshot, RunOptions& options);
+/// Prepares a change that keeps the directory's finished run as `ended_run`, and gives the plant the data of
+/// `snapshot`. `audit_entry` is that of the request. After an error the plant's data is unchanged.
+void prepare_snapshot_return(const PlantDirectory& directory, const PlantDirectory& ended_run, const Snapshot& snapshot,
+                             const nlohmann::json& audit_entry, DirectoryChange& change);
+
+/// After that change's commit: makes `options` continue from `snapshot`.
+void continue_from_snapshot(const PlantDirectory& directory, const PlantDirectory& ended_run, const Snapshot& snapshot,
+                            RunOptions& options);
+
+/// Logs a committed return, unless that has been done. It keeps the users, and the acknowledgements go back with the
+/// alarms. Call it before each run.
+void log_snapshot_return(const PlantDirectory& directory, AuditLog& log);
 
 }  // namespace peerex

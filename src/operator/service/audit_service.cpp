@@ -96,12 +96,6 @@ void AuditService::change_user(const json& request) {
   log_.write_lines(kWriteTimeout);
 }
 
-void AuditService::complete_snapshot_restore(json entry, const json& acknowledgements) {
-  json changes = make_merge_patch(log_.get_state().get_acknowledgements(), acknowledgements);
-  entry["result"] = "applied";
-  log_.append_entry(std::move(entry), {{"acknowledgements", std::move(changes)}});
-}
-
 void AuditService::send_reply(FileDescriptor socket, std::string packet, std::string failure_message) {
   auto send_result = [socket = std::make_shared<FileDescriptor>(std::move(socket)), packet = std::move(packet),
                       failure_message = std::move(failure_message)](const std::string& error) {

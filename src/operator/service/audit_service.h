@@ -34,8 +34,6 @@ class AuditService {
   void acknowledge_alarms(nlohmann::json report, const nlohmann::json& acknowledgements);
   /// See change_user().
   void change_user(const nlohmann::json& request);
-  /// Completes the `entry` of a return to a snapshot, and gives the alarms the `acknowledgements` that they had then.
-  void complete_snapshot_restore(nlohmann::json entry, const nlohmann::json& acknowledgements);
 
   /// Sends `packet` once the entries so far are durable or the disk has failed. With a `failure_message`, a failure
   /// gives an error.

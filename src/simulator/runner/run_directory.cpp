@@ -77,9 +77,22 @@ void remove_run_entry(const fs::path& path, const std::function<void(const fs::p
 
 /// The disks of a plant have the data of all its runs. The directories of its earlier runs link to them.
 void reject_plant_directory(const fs::path& directory) {
-  std::vector paths{directory, weakly_canonical(directory / "nodes").parent_path()};
+  std::vector paths{directory, weakly_canonical(directory), weakly_canonical(directory / "nodes").parent_path()};
   for (const fs::path& station : list_run_files(directory / "stations")) {
     if (is_directory(station)) paths.push_back(weakly_canonical(station / "nodes").parent_path());
+  }
+  // An ended run and a snapshot have disks of their own. Any directory on the way to them can be a symbolic link.
+  for (const fs::path& run : std::vector(paths)) {
+    if (exists(run / kEndedRunMarkerPath)) {
+      throw InputError(
+          "output directory {} has the disks of a run that `peerex snapshot restore` has ended, whose records a run "
+          "would erase; choose another",
+          directory.string());
+    }
+    for (fs::path path = absolute(run).lexically_normal(); path.has_relative_path(); path = path.parent_path()) {
+      if ((path.filename() == "ended" || path.filename() == "snapshots") && path.parent_path().filename() == "operator")
+        paths.push_back(path.parent_path().parent_path());
+    }
   }
   for (const fs::path& path : paths) {
     if (!exists(path / "operator" / "plant.json")) continue;

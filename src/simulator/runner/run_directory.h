@@ -23,6 +23,9 @@ enum class ExistingRun : std::uint8_t {
 /// The subdirectory with what a host needs to resume a run, and with its interrupted executions.
 inline constexpr std::string_view kRecoveryDirectory = "recovery";
 
+/// An empty file in a run that a return to a snapshot has ended. No run may replace that one, wherever it is.
+inline constexpr std::string_view kEndedRunMarkerPath = "operator/ended_run";
+
 /// Creates the directory and locks it until the returned descriptor is closed. Throws InputError if it cannot be used,
 /// or is still locked after `timeout`.
 [[nodiscard]] FileDescriptor lock_output_directory(const std::filesystem::path& directory,

@@ -6,6 +6,7 @@
    FILE_FAULT_CALL    The name of the call that gets the fault, or * for any.
    FILE_FAULT_INDEX   The number of such calls that precede it, in this process and those that it forks.
    FILE_FAULT_ERRNO   The call fails with this number. With 0 the process group is killed instead.
+   FILE_FAULT_GATE    Optional. Calls count only once this file exists.
    FILE_FAULT_MARKER  A file that is created at the fault. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -51,6 +52,8 @@ static int has_fault(const char* function, int descriptor, const char* path) {
   const char* const root = getenv("FILE_FAULT_ROOT");
   if (root == NULL || call_count == NULL) return 0;
   const int old_errno = errno;
+  const char* const gate = getenv("FILE_FAULT_GATE");
+  if (gate != NULL && syscall(SYS_faccessat, AT_FDCWD, gate, F_OK) != 0) return errno = old_errno, 0;
   char full_path[2 * PATH_MAX] = {0};
   char name[2 * PATH_MAX + 32];
   if (path == NULL || path[0] != '/') {

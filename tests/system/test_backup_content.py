@@ -1,0 +1,170 @@
+"""A backup has all of a plant's data or fails, and `restore` gives the whole plant or none."""
+
+import hashlib
+import os
+import shutil
+import subprocess
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from distributed_clients import stop_plant
+from distributed_plant import SHARES_WITHOUT_RACKS, prepare_hosts
+from file_faults import run_with_file_faults
+from namespaces import require_namespace
+from program import PROGRAM, run_peerex
+from running_plant import SMALL_PLANT, TIMEOUT_S, RunningPlant, start_plant
+from stored_state import TINY_PLANT, check_content, read_content, start_all_hosts, unpack_fixture
+
+SHARD_COUNT = 4
+
+
+def read_files(directory):
+    """Returns the checksums of the files that a backup has."""
+    return {str(path.relative_to(directory)): hashlib.sha256(path.read_bytes()).hexdigest()
+            for path in Path(directory).rglob("*") if path.is_file()}
+
+
+def count_record_inodes(directory):
+    return len({path.stat().st_ino for path in Path(directory).rglob("records/*")})
+
+
+def check_plant(directory, token, expected):
+    with start_plant("--jobs", 1, directory=directory) as plant:
+        check_content(read_content(f"http://127.0.0.1:{plant.http_port}", token), expected)
+
+
+def copy_plant():
+    run_peerex("backup", "copy.tar.zst", "--directory", "plant")
+    run_peerex("restore", "copy.tar.zst", "--directory", "copy")
+
+
+def test_backup_of_release_0_4_0_is_restored_whole_and_shares_the_records_of_ended_runs():
+    """The plant had six records in a snapshot and six later ones, and has returned twice."""
+    token, expected = unpack_fixture("backup_of_release_0_4_0")
+    run_peerex("restore", "plant.tar.zst", "--directory", "plant")
+    Path("unpacked").mkdir()
+    subprocess.run(["tar", "--zstd", "-xf", "plant.tar.zst", "-C", "unpacked"], check=True)
+    Path("unpacked/backup.json").unlink()
+    assert read_files("unpacked").items() < read_files("plant").items()
+    copy_plant()
+    assert read_files("copy") == read_files("plant")
+    # Each record has two files on each of two archives, which share none.
+    assert count_record_inodes("plant") == count_record_inodes("copy") == 4 * len(expected["records"]) == 48
+    subprocess.run(["zstd", "-dq", "copy.tar.zst"], check=True)
+    with tarfile.open("copy.tar") as archive:
+        assert sum(entry.isfile() and "/records/" in entry.name for entry in archive) == 48
+    for directory in ("plant", "copy"):
+        check_plant(directory, token, expected)
+
+
+@pytest.mark.parametrize("is_link", [True, False], ids=["link", "mount_point"])
+@pytest.mark.parametrize("name", ["nodes", "nodes/archive2", "operator/audit"])
+def test_backup_fails_without_a_volume(name, is_link):
+    unpack_fixture("plant_of_release_0_4_0")
+    path = Path("plant", name)
+    shutil.rmtree(path)
+    path.symlink_to("/absent/volume") if is_link else path.mkdir()
+    result = subprocess.run([PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"], capture_output=True, text=True)
+    assert result.returncode in (2, 3) and name in result.stderr and not list(Path().glob("plant.tar*"))
+
+
+def test_backup_of_a_running_plant_has_the_units_that_its_run_leaves_out():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.run_command("setpoint", "u02", 1.004)
+    with start_plant("--jobs", 1, "--set", "plant.unit_count=1"):
+        copy_plant()
+    with start_plant(*SMALL_PLANT, directory="copy") as plant:
+        assert plant.fetch_json("units/u02/setpoint")["value_pu"] == 1.004
+
+
+def test_backup_keeps_a_file_that_appears_while_it_writes():
+    unpack_fixture("plant_of_release_0_4_0")
+    with start_plant("--jobs", 1), ThreadPoolExecutor() as executor:
+        command = [PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"]
+        results = list(executor.map(lambda _: subprocess.run(command, capture_output=True, text=True), range(8)))
+    assert sorted(result.returncode for result in results) == [0] + [2] * 7
+    assert all("never replaces" in result.stderr for result in results if result.returncode)
+    assert [path.name for path in Path().glob("plant.tar*")] == ["plant.tar.zst"]
+
+
+def test_backup_is_written_in_the_mount_namespace_of_its_command():
+    unshare = ["unshare", "--mount", "--map-root-user"]
+    require_namespace(unshare)
+    Path("private").mkdir()
+    command = [*unshare, "sh", "-c", 'mount -t tmpfs tmpfs private && exec "$@"', "sh", PROGRAM, "up", *TINY_PLANT]
+    output = subprocess.check_output([*map(str, command), "--directory", "plant"], text=True)
+    plant = RunningPlant(Path("plant").resolve(), output)
+    try:
+        plant.run_command("backup", "private/plant.tar.zst")
+    finally:
+        plant.kill_processes()
+    run_peerex("restore", "private/plant.tar.zst", "--directory", "copy")
+
+
+def test_backup_with_files_that_the_plant_has_not_written_is_restorable_or_refused():
+    unpack_fixture("plant_of_release_0_4_0")
+    for name in ("nodes/archive1/lost+found/#1", "operator/audit/lost+found/#2", "nodes/archive1/Störung.txt"):
+        Path("plant", name).parent.mkdir(exist_ok=True)
+        Path("plant", name).write_text("notes")
+    copy_plant()
+    assert Path("copy/nodes/archive1/Störung.txt").read_text() == "notes" and not list(Path("copy").rglob("lost+found"))
+    os.truncate("plant/nodes/archive1/Störung.txt", (1 << 30) + 1)
+    assert "Störung.txt has over" in run_peerex("backup", "x.tar.zst", "--directory", "plant", expected_status=2).stderr
+
+
+def test_stopped_host_refuses_a_backup_while_the_others_run_and_otherwise_dates_it():
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.plant_arguments = TINY_PLANT
+        start_all_hosts(hosts)
+        stop_plant(hosts)
+        assert "If other hosts have run it since" in run_peerex("backup", "first.tar.zst", "--directory", "c").stderr
+        hosts.start_hosts("a", "b")
+        for name in "ab":
+            hosts.wait_for_status(name)
+        error = run_peerex("backup", "second.tar.zst", "--directory", "c", expected_status=2).stderr
+        assert "the plant is running at" in error and not Path("second.tar.zst").exists()
+
+
+def test_backup_that_tar_has_unpacked_starts_with_its_settings():
+    token, expected = unpack_fixture("backup_of_release_0_4_0")
+    Path("plant").mkdir()
+    subprocess.run(["tar", "--zstd", "-xf", "plant.tar.zst", "-C", "plant"], check=True)
+    with start_plant("--jobs", 1) as plant:
+        assert len(plant.read_status()["units"]) == 1
+        check_content(read_content(f"http://127.0.0.1:{plant.http_port}", token), expected)
+
+
+def run_with_fault(fault, directory, *arguments):
+    return subprocess.run([PROGRAM, *arguments], capture_output=True, timeout=TIMEOUT_S, start_new_session=True,
+                          env={**os.environ, **fault.make_environment(directory)}).returncode
+
+
+def restore_with_fault(fault):
+    unpack_fixture("backup_of_release_0_4_0")
+    run_peerex("restore", "plant.tar.zst", "--directory", "expected")
+    run_with_fault(fault, "plant", "restore", "plant.tar.zst", "--directory", "plant")
+    if list(Path("plant").glob("*")):
+        # This value makes `up` end once it has recovered the directory, and before it changes a plant.
+        error = run_peerex("up", "--set", "timing.cycle_us=-1", "--directory", "plant", expected_status=2).stderr
+        assert ("`peerex restore` did not finish" in error) != Path("plant/operator").exists()
+    if not Path("plant/operator").exists():
+        run_peerex("restore", "plant.tar.zst", "--directory", "plant")
+    assert read_files("plant") == read_files("expected")
+
+
+def back_up_with_fault(fault):
+    unpack_fixture("backup_of_release_0_4_0")
+    run_peerex("restore", "plant.tar.zst", "--directory", "plant")
+    exit_status = run_with_fault(fault, ".", "backup", "copy.tar.zst", "--directory", "plant")
+    assert exit_status == 0 or fault.has_occurred()
+    if exit_status == 0 or Path("copy.tar.zst").exists():
+        run_peerex("restore", "copy.tar.zst", "--directory", "copy")
+        assert read_files("copy") == read_files("plant")
+
+
+@pytest.mark.parametrize("shard", range(SHARD_COUNT))
+@pytest.mark.parametrize("run_trial", [restore_with_fault, back_up_with_fault])
+def test_file_fault_leaves_a_whole_result_or_none(run_trial, shard):
+    run_with_file_faults(run_trial, shard, SHARD_COUNT, 6)
