@@ -1,11 +1,12 @@
 """A backup has all of a plant's data or fails, and `restore` gives the whole plant or none."""
 
+import fcntl
 import hashlib
 import os
 import shutil
+import signal
 import subprocess
 import tarfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from distributed_clients import stop_plant
 from distributed_plant import SHARES_WITHOUT_RACKS, prepare_hosts
 from file_faults import run_with_file_faults
 from namespaces import require_namespace
-from program import PROGRAM, run_peerex
+from program import PROGRAM, run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, RunningPlant, start_plant
 from stored_state import TINY_PLANT, check_content, read_content, start_all_hosts, unpack_fixture
 
@@ -81,11 +82,15 @@ def test_backup_of_a_running_plant_has_the_units_that_its_run_leaves_out():
 
 def test_backup_keeps_a_file_that_appears_while_it_writes():
     unpack_fixture("plant_of_release_0_4_0")
-    with start_plant("--jobs", 1), ThreadPoolExecutor() as executor:
-        command = [PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"]
-        results = list(executor.map(lambda _: subprocess.run(command, capture_output=True, text=True), range(8)))
-    assert sorted(result.returncode for result in results) == [0] + [2] * 7
-    assert all("never replaces" in result.stderr for result in results if result.returncode)
+    # A lease makes the command wait when it opens this record.
+    with open(next(Path("plant/nodes/archive1/records").iterdir())) as record:
+        fcntl.fcntl(record, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(record, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        process = subprocess.Popen([PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"], stderr=subprocess.PIPE)
+        wait_until(lambda: fcntl.fcntl(record, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+        Path("plant.tar.zst").write_text("another backup")
+    assert b"never replaces" in process.communicate()[1] and process.returncode == 2
+    assert Path("plant.tar.zst").read_text() == "another backup"
     assert [path.name for path in Path().glob("plant.tar*")] == ["plant.tar.zst"]
 
 

@@ -132,6 +132,8 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
     throw InputError("the snapshot {} has other plant settings than the running plant; start that with those of {}",
                      name, (path / kScenarioName).string());
   }
+  if (snapshot.scenario.plugin_checksums != running_scenario.plugin_checksums)
+    throw InputError("the snapshot {} was saved with another build of a plug-in than the plant has loaded", name);
   if (snapshot.scenario.plant.identifier != running_scenario.plant.identifier) {
     throw InputError(
         "another plant has saved the snapshot {}; use it in a plant that is restored from that one's backup", name);
