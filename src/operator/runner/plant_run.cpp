@@ -120,6 +120,26 @@ void skip_segment_callbacks(SimulationControl& control, const SimulatorService& 
     control.skip_callbacks(length - 1 - floor_mod(ceil_div(time_ns, cycle_ns), length));
 }
 
+void route_snapshot_requests(SimulatorService& service, SaveService& save_service, const PlantRunHooks& hooks) {
+  service.set_snapshot_handler([&](SimulatorCommand command, const nlohmann::json& request, FileDescriptor& socket) {
+    if (hooks.cascade_link != nullptr) throw InputError("a cascade has no backups or snapshots");
+    if (command != SimulatorCommand::kRestoreSnapshot) return save_service.add_request(request, socket);
+    if (!hooks.on_return_request) throw InputError("a plant on several hosts has no snapshots");
+    hooks.on_return_request(request, socket);
+  });
+}
+
+/// A run whose history or reports could not be stored has the verdict of `checker`.
+CheckResult run_and_check(const Scenario& scenario, const RunOptions& options, const RunFunction& run,
+                          HistoryChecker& checker) try {
+  return run(scenario, options);
+} catch (const std::system_error& error) {
+  std::optional<CheckResult> result = checker.check_unstored_run();
+  if (!result) throw;
+  report_unstored_run(*result, error);
+  return std::move(*result);
+}
+
 }  // namespace
 
 void validate_running_plant(const Scenario& scenario) {
@@ -271,12 +291,7 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
       throw std::runtime_error("a part of the audit log is only in memory: " + audit.get_error());
   });
   service.raise_next_fault_id(hooks.min_fault_id);
-  service.set_snapshot_handler([&](SimulatorCommand command, const nlohmann::json& request, FileDescriptor& socket) {
-    if (cascade) throw InputError("a cascade has no backups or snapshots");
-    if (command != SimulatorCommand::kRestoreSnapshot) return save_service.add_request(request, socket);
-    if (!hooks.on_return_request) throw InputError("a plant on several hosts has no snapshots");
-    hooks.on_return_request(request, socket);
-  });
+  route_snapshot_requests(service, save_service, hooks);
   std::optional<TimeNs> stop_ns;
   bool is_ready = false;
   SimulationOptions& simulation = options.simulation;
@@ -331,16 +346,9 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     if (hooks.on_finish) hooks.on_finish(get_cycle(control.get_time_ns()) + 1);
     checker.finish(control, stop_ns.value_or(control.get_time_ns()));
   };
-  std::optional<CheckResult> result;
-  try {
-    result = run(scenario, options);
-  } catch (const std::system_error& error) {
-    result = checker.check_unstored_run();
-    if (!result) throw;
-    report_unstored_run(*result, error);
-  }
+  CheckResult result = run_and_check(scenario, options, run, checker);
   if (replicated_log) audit.finish_replicated_log();
-  return std::move(*result);
+  return result;
 }
 
 }  // namespace peerex
