@@ -67,7 +67,8 @@ def test_backup_fails_without_a_volume(name, is_link):
     path = Path("plant", name)
     shutil.rmtree(path)
     path.symlink_to("/absent/volume") if is_link else path.mkdir()
-    result = subprocess.run([PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"], capture_output=True, text=True)
+    result = subprocess.run([PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"],
+                            capture_output=True, text=True)
     assert result.returncode in (2, 3) and name in result.stderr and not list(Path().glob("plant.tar*"))
 
 

@@ -118,7 +118,8 @@ def test_earlier_runs_keep_their_records_and_no_run_replaces_an_ended_one():
 
 
 def test_return_on_a_full_disk_is_refused():
-    with mount_privately("mount -t tmpfs -o size=64m tmpfs mount") as mount, start_plant_on(mount, *TINY_PLANT) as plant:
+    with (mount_privately("mount -t tmpfs -o size=64m tmpfs mount") as mount,
+          start_plant_on(mount, *TINY_PLANT) as plant):
         plant.run_command("snapshot", "save", "before")
         plant.run_command("setpoint", "u01", 1.004)
         fill_disk(mount)
@@ -206,7 +207,8 @@ def return_with_fault(source, old_content, new_content, fault):
         try:
             wait_until(lambda: "Modbus TCP" in Path("up.txt").read_text(), TIMEOUT_S)
             Path("gate").touch()
-            result = subprocess.run([PROGRAM, "snapshot", "restore", "before", "--directory", "plant"], timeout=TIMEOUT_S)
+            result = subprocess.run([PROGRAM, "snapshot", "restore", "before", "--directory", "plant"],
+                                    timeout=TIMEOUT_S)
         finally:
             os.killpg(process.pid, signal.SIGKILL)
     wait_until(lambda: not has_live_process(process.pid), TIMEOUT_S)
