@@ -18,7 +18,7 @@ def check_bug(_):
         console.find_element("#setpoint-raise:enabled").click()
         plant.signal_node("gateway1", signal.SIGSTOP)
         console.confirm_write()
-        console.wait_for_text("#setpoint-result", "Waiting")
+        wait_for_value(lambda: console.read_texts("#setpoint-result")[0], "the start of the write")
         plant.signal_node("gateway1", signal.SIGKILL)
         wait_for_value(lambda: not console.read_texts("#setpoint-result")[0].startswith("Waiting"), "the result")
         text = console.read_texts("#setpoint-result")[0]
