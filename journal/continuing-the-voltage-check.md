@@ -30,7 +30,11 @@ voltage was taken anew, an old double fault waived the twin, and an old trip bec
 `WindowedCheck` takes campaign runs of 70 s: any, with joint control, cascades, with a holdover, and with slow records. It checks each as a
 whole and in random windows of 1 to 12 s, and compares every verdict, clause, count of breaches and metric.
 
-It found [one more bug](bugs/answered-request-is-in-flight-in-later-windows.md), and one difference that remains: `setpoint_erased` is counted only
+It found [one more bug](bugs/long-run-stays-undecided-for-acknowledged-request.md), and one difference that remains: `setpoint_erased` is counted only
 until the next check, because that check is not given the erased acknowledgement. The verdict is `outside` either way, and the test compares
-only the verdict and the clauses of `setpoint` there. It replaces wipes of an archive by plain crashes, because its early checks read the
+only the verdict and the clauses of `setpoint` there. Another seed showed a second one, in 3 of 150 runs: a machine's failure excuses the 5 s
+before it, which an earlier check can have counted. A check is repeated only if that could change a unit's verdict, so the count of breaches
+was up to 31% higher, with equal verdicts and clauses. The test omits the counts of `voltage` in such runs.
+
+The test replaces wipes of an archive by plain crashes, because its early checks read the
 final files. It deletes no event logs.

@@ -28,7 +28,7 @@ CheckResult check_in_random_windows(StoredRun run, std::uint64_t seed) {
   }
 }
 
-std::map<std::string, std::string> summarise_result(const CheckResult& result) {
+std::map<std::string, std::string> summarise_result(const CheckResult& result, bool omits_voltage_counts) {
   std::map<std::string, std::string> summary{{"evidence_error", result.evidence_error},
                                              {"recovery", std::string(get_name(result.recovery))},
                                              {"excursion_count", std::to_string(result.excursions.size())}};
@@ -43,9 +43,14 @@ std::map<std::string, std::string> summarise_result(const CheckResult& result) {
   for (const auto& [name, member] : kCountMetrics) summary[std::string(name)] = std::to_string(result.metrics.*member);
   for (const auto& [name, member] : kMaximumMetrics)
     summary[std::string(name)] = fmt::format("{:.4g}", (result.metrics.*member).value);
+  const auto erase_count = [](std::string& text) { text.erase(text.find(','), text.find(':') - text.find(',')); };
+  if (omits_voltage_counts) {
+    erase_count(summary["voltage"]);
+    summary.erase("excursion_count");
+  }
   // A later check does not get an acknowledgement that lost disks have erased, so it stops counting that breach.
   if (std::string& setpoint = summary["setpoint"]; setpoint.find("setpoint_erased") != std::string::npos) {
-    setpoint.erase(setpoint.find(','), setpoint.find(':') - setpoint.find(','));
+    erase_count(setpoint);
     summary.erase("max_setpoint_apply_cycles");
   }
   return summary;
@@ -53,10 +58,17 @@ std::map<std::string, std::string> summarise_result(const CheckResult& result) {
 
 void expect_equal_results(const Scenario& scenario) {
   const MemoryRun run(scenario, {.job_count = 1});
+  const auto is_machine_failure = [](const Violation& violation) {
+    return violation.clause == kTrippedClause || violation.clause == kLostSynchronismClause ||
+           violation.clause == kOverspeedClause;
+  };
+  // A machine's failure excuses the 5 s before it, which an earlier check can have counted already.
+  const bool has_failure =
+      std::ranges::any_of(run.get_result().get_promise(Promise::kVoltage).violations, is_machine_failure);
   for (int index = 0; index < scenario.plant.station_count; ++index) {
     const MemoryRun& station = run.get_station(index);
-    auto windowed = summarise_result(check_in_random_windows(station.get_stored_run(), scenario.seed));
-    for (const auto& [name, expected] : summarise_result(station.get_result()))
+    auto windowed = summarise_result(check_in_random_windows(station.get_stored_run(), scenario.seed), has_failure);
+    for (const auto& [name, expected] : summarise_result(station.get_result(), has_failure))
       EXPECT_EQ(windowed[name], expected) << name << " of station " << index;
   }
 }

@@ -61,6 +61,11 @@ void carry_attempts(const UnitEvidence& evidence, CarriedEvidence& carried) {
     if (&attempt == highest || unknown_count == kMaxUnknownRequestCount) break;
     if (attempt.reply.result == SetpointResult::kUnknown) unknown_count += selection.insert(&attempt).second ? 1 : 0;
   }
+  // A paused gateway can answer these after any number of newer acknowledgements.
+  for (const RequestAttempt& attempt : std::views::reverse(attempts) |
+                                           std::views::filter(&RequestAttempt::is_in_flight) |
+                                           std::views::take(kMaxUnknownRequestCount))
+    selection.insert(&attempt);
   for (const RequestAttempt* attempt : selection) {
     const bool has_result = attempt->is_in_flight() || attempt->sent_ns >= start_ns || (is_kept && attempt == highest);
     carried.attempts.push_back({attempt->request,

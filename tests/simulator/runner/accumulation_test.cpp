@@ -73,6 +73,17 @@ TEST(Accumulation, CountsEachBreachOnce) {
   expect_result_of_one_check(run);
 }
 
+TEST(Accumulation, CountsRepliesThatAreLaterThanTheLeadIn) {
+  const PlantRun run(std::string(kPlant) + R"(
+    operators.rate_per_s = 2
+    event = [{ at_ms = 1000, type = "pause", target = "gateway1", duration_ms = 48000 },
+             { at_ms = 1100, type = "setpoint", target = "u01", value_pu = 1.001, gateway = "gateway1" },
+             { at_ms = 1200, type = "setpoint", target = "u01", value_pu = 1.002, gateway = "gateway1", request_id = "a" },
+             { at_ms = 2000, type = "setpoint", target = "u01", value_pu = 1.003, gateway = "gateway2" }])");
+  ASSERT_EQ(run.get_metrics().setpoints_unknown, 0);
+  expect_result_of_one_check(run);
+}
+
 TEST(Accumulation, KeepsATripOutsideAfterItsCauseHasLeftTheWindow) {
   const PlantRun run(std::string(kPlant) + R"(
     event = [{ at_ms = 500, type = "wrong_output", target = "u01.c*", value_pu = 1, duration_ms = 8000 },
