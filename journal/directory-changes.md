@@ -50,6 +50,6 @@ the setpoints has them all. Hosts do not sync `nodes/` during a run: after a pow
 - `test_file_faults.py` does so for whole plants: a restart on one machine, a new run, a first start from a backup, an upgrade, and `down`. Calls whose paths differ only in numbers form a class,
   of which it tries the first and a middle call. CI runs a fixed sample, and `PEEREX_ALL_FILE_FAULTS=1` all.
 
-There are about 8,700 such faults, of which CI runs about 640. A random 1,200 and CI's sample lost no data.
+There are about 8,700 such faults, of which CI runs about 640. A random 1,280 and CI's sample lost no data.
 
 Neither drops unsynced writes, so the order of the syncs is checked only by reading.

@@ -125,6 +125,16 @@ def test_checkpoints_stay_intact_with_another_history_limit_and_another_hosts_pa
     check_all_hosts(hosts, token, expected)
 
 
+def test_host_that_missed_down_joins_a_run_with_another_scenario(hosts):
+    start_all_hosts(hosts)
+    hosts.kill_host("c")
+    wait_until(lambda: all(map(has_saved_checkpoint, "ab")), TIMEOUT_S)
+    stop_plant(hosts)
+    hosts.scenario_arguments = ["--set", "recorder.retention_count=50"]
+    start_all_hosts(hosts)
+    stop_and_verify(hosts)
+
+
 def start_hosts_with_unreadable_file(hosts, names):
     """Returns the paths of the files of the hosts' checkpoints that cannot be read."""
     library = build_library("failing_read.c")

@@ -371,11 +371,17 @@ class PlantHost {
       });
     };
     wait_until(timeout_ns_, can_continue);
-    if (!can_continue() || std::exchange(has_rejected_checkpoint_, true)) {
+    const std::uint64_t log_index = replication_.find_checkpoint(0).value_or(CheckpointInfo()).log_index;
+    // Any number of checkpoints of a run that has ended can precede those of the present one.
+    const bool is_present_run =
+        std::ranges::any_of(std::views::values(monitor_.list_live_reports()), [&](const ReplicaReport& report) {
+          return report.replica_start_index != 0 && report.replica_start_index <= log_index;
+        });
+    if (!can_continue() || (is_present_run && std::exchange(has_rejected_checkpoint_, true))) {
       throw InputError("{}. Start the hosts as before and run `peerex down`, which ends that run", error.what());
     }
     log_host_message(fmt::format("{}; waiting for a later checkpoint", error.what()));
-    min_checkpoint_index_ = replication_.find_checkpoint(0).value_or(CheckpointInfo()).log_index + 1;
+    min_checkpoint_index_ = log_index + 1;
   }
 
   void store_runs(const RunStart& start, HostId executor, const CheckResult* result, Verdict verdict) const {
