@@ -128,8 +128,6 @@ def test_attempt_whose_gateway_dies_is_listed_as_unknown():
                               "result") == [("ann", "gateway1", "shift-1", 1.003, "unknown")]
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/bugs/acknowledged-attempt-stays-unknown.md")
 def test_result_that_a_client_gets_is_in_the_log_although_the_simulator_refuses_it(monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", build_library("lost_audit_result.c"))
     with start_plant(*SMALL_PLANT) as plant:

@@ -149,3 +149,20 @@ def test_file_that_is_damaged_on_one_host_is_repaired_before_the_next_run(damage
         for name in "abc":
             hosts.wait_for_status(name)
             assert connect_host(name).download_csv() == expected_text
+
+
+def test_hosts_derive_the_results_that_no_gateway_reports(monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", build_library("lost_audit_result.c"))
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.start_hosts(*"abc")
+        wait_for_run(hosts)
+        wait_for_redundancy(hosts)
+        clients = [Client(f"{hosts.addresses[name]}:{hosts.http_port}", hosts.read_token(name)) for name in "abc"]
+        replies = [clients[0].send_request("units/u01/setpoint", {"value_pu": 1.001})[1],
+                   clients[0].send_request("station/setpoint", {"mode": "bus_voltage", "value_pu": 1.0})[1]]
+        assert [reply["result"] for reply in replies] == ["acknowledged"] * 2
+        for client in clients:
+            entries = client.list_entries()
+            assert [(entry["result"], entry["request_id"]) for entry in entries] == [
+                ("acknowledged", reply["request_id"]) for reply in replies]
+            assert entries[0]["version"] == replies[0]["version"]

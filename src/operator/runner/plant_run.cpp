@@ -346,6 +346,7 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     if (hooks.on_finish) hooks.on_finish(get_cycle(control.get_time_ns()) + 1);
     checker.finish(control, stop_ns.value_or(control.get_time_ns()));
   };
+  service.observe_attempts(simulation);
   CheckResult result = run_and_check(scenario, options, run, checker);
   if (replicated_log) audit.finish_replicated_log();
   return result;

@@ -42,6 +42,19 @@ SimulatorService::SimulatorService(const Scenario& scenario, const ConnectionSou
       telemetry_time_ns_(scenario.start == StartMode::kCold ? 0
                                                             : -kWarmUpCycleCount * from_us(plant_.timing.cycle_us)) {}
 
+void SimulatorService::observe_attempts(SimulationOptions& options) {
+  options.on_client_request = std::bind_front(&AttemptTracker::add_request, &attempts_);
+  options.on_client_reply = std::bind_front(&AttemptTracker::add_reply, &attempts_);
+  options.on_finish = [this, on_finish = options.on_finish](SimulationControl& control) {
+    log_acknowledged_attempts();
+    on_finish(control);
+  };
+}
+
+void SimulatorService::log_acknowledged_attempts() {
+  for (json& report : attempts_.take_acknowledged_reports()) audit_.add_report(std::move(report));
+}
+
 void SimulatorService::serve_requests(SimulationControl& control) {
   if (telemetry_.empty() || (Clock::now() >= telemetry_wall_time_ + kTelemetryInterval &&
                              control.get_time_ns() >= telemetry_time_ns_ + kMinTelemetryIntervalNs)) {
@@ -49,6 +62,7 @@ void SimulatorService::serve_requests(SimulationControl& control) {
   }
   faults_.advance(control);
   audit_.advance(control.get_time_ns());
+  log_acknowledged_attempts();
   for (TriggerRequest& request : std::exchange(trigger_requests_, {})) {
     if (!confirm_triggers(request, control.get_time_ns())) trigger_requests_.push_back(std::move(request));
   }
@@ -191,6 +205,11 @@ json SimulatorService::inject_setpoint(SimulationControl& control, const json& r
   if (const auto report = request.find("audit"); report != request.end()) {
     is_expired |= audit_.is_revoked(*report);
     audit_.add_report(*report);
+    json attempt = *report;
+    // The client learns the id that the gateway has generated for this attempt.
+    if (request.at("retry_policy") == RetryPolicy::kNone) attempt["request_id"] = request.at("request_id");
+    if (!is_expired)
+      attempts_.add_attempt(attempt, request.at("gateway"), request.at("unit"), request.at("request_id"));
   }
   if (!is_expired) {
     control.inject_event({.type = EventType::kSetpoint,
@@ -252,7 +271,7 @@ void SimulatorService::restore_snapshot(json request, FileDescriptor& socket) {
 
 void SimulatorService::add_audit_report(const json& request, FileDescriptor& socket) {
   if (!request.contains("acknowledgements")) {
-    audit_.add_report(request.at("audit"));
+    if (!attempts_.finish_attempt(request.at("audit"))) audit_.add_report(request["audit"]);
     return audit_.send_reply(std::move(socket), "{}");
   }
   apply_audited_change(request, json::object(), [&](json& report) {

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "operator/plant/control_socket.h"
+#include "operator/service/attempt_tracker.h"
 #include "operator/service/audit_service.h"
 #include "operator/service/echo_server.h"
 #include "operator/service/fault_schedule.h"
@@ -28,6 +29,8 @@ class SimulatorService {
   SimulatorService(const Scenario& scenario, const ConnectionSource& accept_connection, TriggerJournal& triggers,
                    AuditService& audit, CascadeMember* cascade);
 
+  /// Has the simulation report the results of setpoints. It extends options.on_finish, so set that first.
+  void observe_attempts(SimulationOptions& options);
   /// Starts the faults that are due, and answers the waiting requests; it waits for no client. Call it from
   /// SimulationOptions::on_cycle.
   void serve_requests(SimulationControl& control);
@@ -48,7 +51,7 @@ class SimulatorService {
   /// The connections are no part of the state.
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(faults_, trigger_requests_, trends_, samplers_, telemetry_time_ns_);
+    archive(attempts_, faults_, trigger_requests_, trends_, samplers_, telemetry_time_ns_);
     for (const TriggerRequest& request : trigger_requests_) {
       for (const UnitId unit : request.units)
         archive.require(unit < plant_.layout.unit_count, "a trigger's unit is out of range");
@@ -91,6 +94,7 @@ class SimulatorService {
   void inject_fault(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   void clear_faults(SimulationControl& control, const nlohmann::json& request, FileDescriptor& socket);
   void restore_snapshot(nlohmann::json request, FileDescriptor& socket);
+  void log_acknowledged_attempts();
   void add_audit_report(const nlohmann::json& request, FileDescriptor& socket);
   [[nodiscard]] EchoServer::Filter parse_echo_filter(const nlohmann::json& request) const;
   void update_telemetry(SimulationControl& control);
@@ -103,6 +107,7 @@ class SimulatorService {
   EchoServer echo_server_;
   TriggerJournal& triggers_;
   AuditService& audit_;
+  AttemptTracker attempts_{plant_.layout.unit_count};
   std::vector<TriggerRequest> trigger_requests_;
   FaultSchedule faults_;
   bool is_stop_requested_ = false;

@@ -46,11 +46,12 @@ std::span<SimulatedNode> SimulatedPlant::get_nodes(NodeRole role, UnitId unit) {
   return std::span(nodes).subspan(layout.get_node(role, unit, 0), layout.get_role_count(role));
 }
 
-void SimulatedPlant::report_record_observations(NodeId node,
-                                                std::span<const StepRows::Notification> notifications) const {
+void SimulatedPlant::report_notifications(NodeId node, std::span<const StepRows::Notification> notifications) const {
   for (const StepRows::Notification& notification : notifications) {
     const auto* const observation = std::get_if<RecordObservation>(&notification);
     if (observation != nullptr && on_record_observation) on_record_observation(node, *observation);
+    const auto* const reply = std::get_if<ClientReply>(&notification);
+    if (reply != nullptr && on_client_reply) on_client_reply(*reply);
   }
 }
 

@@ -87,9 +87,9 @@ struct SimulatedPlant {
     const TimeNs nominal_release_ns = rows.release_ns + node.clock_offset_ns;
     if (rows.firing != nullptr) physics.add_firing(node.unit, node.role_index, rows.release_ns, *rows.firing);
     rows.write_rows(history, nominal_release_ns >= 0 && nominal_release_ns < end_ns);
-    if (!rows.notifications.empty()) report_record_observations(rows.node, rows.notifications);
+    if (!rows.notifications.empty()) report_notifications(rows.node, rows.notifications);
   }
-  void report_record_observations(NodeId node, std::span<const StepRows::Notification> notifications) const;
+  void report_notifications(NodeId node, std::span<const StepRows::Notification> notifications) const;
 
   /// Omits the LANs and the physics. The end of the run is that of the scenario.
   template <typename Archive>
@@ -129,6 +129,8 @@ struct SimulatedPlant {
   std::vector<Topic> flow_topics;
   /// As in SimulationOptions.
   std::function<void(NodeId, const RecordObservation&)> on_record_observation;
+  std::function<void(NodeId, const ClientRequest&)> on_client_request;
+  std::function<void(const ClientReply&)> on_client_reply;
   std::function<void(NodeId)> on_disk_loss;
   PhysicsCoupling physics;
 };

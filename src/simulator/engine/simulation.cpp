@@ -78,6 +78,8 @@ class Simulation : SimulationControl {
     injector_.follow_setpoints(options.stored_setpoints);
     if (options.poll_failed_node) injector_.set_poll_function(options.poll_failed_node);
     plant_.on_record_observation = options.on_record_observation;
+    plant_.on_client_request = options.on_client_request;
+    plant_.on_client_reply = options.on_client_reply;
     plant_.on_disk_loss = options.on_disk_loss;
     plant_.physics.set_observer(options.on_physics_step);
     for (DeliveryTracker& tracker : plant_.trackers) tracker.set_observer(options.on_deliveries);

@@ -94,6 +94,10 @@ struct SimulationOptions {
   std::function<void(SimulationControl&)> on_finish = [](SimulationControl&) {};
   /// If set, called from any worker for each RecordObservation that enters the history, with its reporter.
   std::function<void(NodeId, const RecordObservation&)> on_record_observation;
+  /// If set, called from any worker for each request that a gateway's step reads, and each reply that enters the
+  /// history.
+  std::function<void(NodeId, const ClientRequest&)> on_client_request;
+  std::function<void(const ClientReply&)> on_client_reply;
   /// If set, called between segments, in the order in which the failures become events.
   std::function<void(const StepFailure&)> on_step_failure;
   /// If set, it replaces NodeExecutor::poll_failed_node().

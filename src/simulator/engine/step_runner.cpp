@@ -149,6 +149,10 @@ void StepRunner::handle_output(const StepRequest& request, const StepOutput& out
   node.manual_trigger = false;
   node.is_firing_cancelled = false;
   if (const std::ptrdiff_t request_count = std::ssize(request.input.client_requests)) {
+    if (plant_.on_client_request) {
+      for (const ClientRequest& client_request : std::span(node.client_requests).first(request_count))
+        plant_.on_client_request(request.node, client_request);
+    }
     node.client_requests.erase(node.client_requests.begin(), node.client_requests.begin() + request_count);
   }
   if (cpu_time_ns > 0 && request.true_time_ns >= 0) step_times_[static_cast<int>(node.role)].add(cpu_time_ns);
