@@ -152,6 +152,24 @@ def test_console_acknowledges_what_it_showed_although_its_gateway_dies():
         console.wait_for_text("tr.unacknowledged", "u01.c2", "Cleared")
 
 
+def test_console_acknowledges_nothing_after_a_return_to_a_snapshot_during_the_confirmation():
+    with start_plant(*SMALL_PLANT) as plant, open_console(plant.console_url) as console:
+        pause_node(plant, "u01.c1")
+        plant.run_command("snapshot", "save", "before")
+        assert acknowledge_alarms(plant) == 1
+        pause_node(plant, "u02.c1")
+        console.open_page("alarms")
+        console.wait_for_text("tr.unacknowledged", "u02.c1", "Cleared")
+        console.find_element("#acknowledge-all").click()
+        plant.run_command("snapshot", "restore", "before")
+        wait_for_unacknowledged(plant, [("node_dead", "u01.c1", False, 1)])
+        console.confirm_write()
+        console.wait_for_text("#acknowledge-result", "returned to a snapshot")
+        assert list_unacknowledged(plant.fetch_json("alarms")) == [("node_dead", "u01.c1", False, 1)]
+        run_number = plant.fetch_json("status")["run"]["number"]
+        assert acknowledge_alarms(plant, run_number=run_number) == 1
+
+
 def test_console_folds_filters_and_freezes_the_log():
     def read_rows():
         return console.read_texts("#alarm-log tbody tr")

@@ -104,10 +104,10 @@ function createEntryRow(entry) {
   return createRow([...cells, state, action], count > 0 ? "unacknowledged" : "");
 }
 
-/** @param {DOMStringMap} buttonData @param {HTMLOutputElement} output */
-async function acknowledgeSelection({ selection = "", text = "" }, output) {
+/** @param {DOMStringMap} buttonData @param {number} runNumber @param {HTMLOutputElement} output */
+async function acknowledgeSelection({ selection = "", text = "" }, runNumber, output) {
   if (!(await confirmWrite("Acknowledge?", text))) return;
-  const reply = await acknowledgeAlarms(JSON.parse(selection));
+  const reply = await acknowledgeAlarms({ ...JSON.parse(selection), run_number: runNumber });
   const error = reply ? reply.error : "No gateway answered. Acknowledge again what is still marked.";
   output.className = error ? "warning" : "";
   output.value = error ? formatSentence(error) : "";
@@ -122,13 +122,15 @@ export function createAlarmsPage() {
   const summary = createElement("section", { id: "alarm-summary", class: "panel" }, heading, output, table);
   const log = createAlarmLogPanel();
   const download = createElement("a", { target: "_blank" }, "Download every report");
+  let runNumber = 0;
   summary.addEventListener("click", ({ target }) => {
     const { dataset } = /** @type {HTMLElement} */ (target);
-    if (dataset.selection) acknowledgeSelection(dataset, output);
+    if (dataset.selection) acknowledgeSelection(dataset, runNumber, output);
   });
   return {
     elements: [createBlock("stack alarms", summary, log.element), createBlock("row", download)],
-    async update(_status, alarms) {
+    async update(status, alarms) {
+      runNumber = status.run?.number ?? 0;
       download.href = getApiUrl("alarms/events");
       const entries = listAlarmEntries(alarms);
       const count = alarms.unacknowledged_count;

@@ -122,15 +122,16 @@ struct AlarmSelection {
     for (const auto& [key, value] : body.items()) {
       if (key == "until_unix_ms" && value.is_number()) {
         until_unix_ms = value;
+      } else if (key == "run_number" && value.is_number_unsigned()) {
+        run_number = value;
       } else if ((key == "active" && value.is_boolean()) ||
                  ((key == "alarm" || key == "subject") && value.is_string()) ||
                  ((key == "lan" || key == "detail") && (value.is_string() || value.is_null()))) {
         members[key] = value;
       } else {
         throw InputError(
-            "\"{}\": {}: expected alarm, subject, lan or detail as a string, active as a boolean, or until_unix_ms as "
-            "a "
-            "number",
+            "\"{}\": {}: expected alarm, subject, lan or detail as a string, active as a boolean, until_unix_ms as "
+            "a number, or run_number as a whole number",
             key, format_json(value));
       }
     }
@@ -140,6 +141,8 @@ struct AlarmSelection {
   /// Those that the description of a condition must have.
   json members = json::object();
   double until_unix_ms = INFINITY;
+  /// Of the run in which the client has read until_unix_ms. A return to a snapshot repeats times.
+  std::optional<std::uint64_t> run_number;
 };
 
 struct NewAcknowledgements {
@@ -224,6 +227,11 @@ Awaitable<HttpResponse> acknowledge_alarms(const HttpCall& call) {
   const AlarmSelection selection(call.request.body().empty() ? json::object() : parse_body(call.request));
   const PlantConfig& plant = front_end.get_model().get_plant();
   if (selection.members.contains("subject")) validate_subject_name(plant, selection.members["subject"]);
+  const auto run_number = static_cast<std::uint64_t>(front_end.get_options().run_number);
+  if (run_number != 0 && selection.run_number.value_or(run_number) != run_number) {
+    throw HttpError(HttpStatus::conflict,
+                    "the plant has returned to a snapshot since these alarms were read; nothing was acknowledged");
+  }
   check_request_age(call);
   co_await require_current_view(front_end);
   const WallTime call_time = std::chrono::steady_clock::now();

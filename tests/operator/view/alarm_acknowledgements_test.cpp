@@ -20,6 +20,7 @@ class AlarmRowsTest : public testing::Test {
 
   void add_row(double time_ms, bool is_active, std::vector<NodeId> observers = {2}, AlarmKey key = kDeath) {
     std::vector<AlarmReport> reports;
+    reports.reserve(observers.size());
     for (const NodeId observer : observers) reports.push_back({from_ms(time_ms), incarnations_[observer]});
     rows_.push_back({plant_.timing.first_cycle, from_ms(time_ms), key, is_active, std::move(observers), reports});
     std::ranges::stable_sort(rows_, {}, &AlarmRow::time_ns);
