@@ -38,6 +38,20 @@ double get_record_mbit(const RecorderConfig& recorder) {
   return 8e-9 * sizeof(WaveformSample) * recorder.sample_rate_hz * (recorder.pre_trigger_ms + recorder.post_trigger_ms);
 }
 
+TimeNs compute_min_burst_duration_ns(const PlantConfig& plant, TimeNs trigger_ns, std::int64_t record_count) {
+  const RecorderConfig& recorder = plant.recorder;
+  double rate_mbit_s = kSensorFramesPerCycle * 8 * plant.network.max_payload_bytes / plant.timing.cycle_us;
+  if (plant.network.shaping)
+    rate_mbit_s = std::min(rate_mbit_s, recorder.dump_rate_mbit_s / static_cast<double>(record_count));
+  const double capture_mbit_s = 8e-6 * sizeof(WaveformSample) * recorder.sample_rate_hz;
+  // The start of the plant shortens the pre-trigger interval.
+  const double backlog_ms = std::clamp<double>(to_ms(trigger_ns), 0, recorder.pre_trigger_ms);
+  const double whole_record_ms = (backlog_ms + recorder.post_trigger_ms) * capture_mbit_s / rate_mbit_s;
+  // At this rate the upload does not catch up with the capture.
+  if (whole_record_ms >= recorder.post_trigger_ms) return from_ms(whole_record_ms);
+  return from_ms(backlog_ms * capture_mbit_s / (rate_mbit_s - capture_mbit_s));
+}
+
 TimeNs compute_transfer_time_limit_ns(const PlantConfig& plant, std::int64_t unit_trigger_count,
                                       std::int64_t station_trigger_count) {
   return compute_limit_ns(plant, static_cast<double>(unit_trigger_count) / get_sensor_rate_mbit_s(plant),

@@ -4,6 +4,7 @@
 
 #include "batch/job_memory.h"
 #include "batch/run_result.h"
+#include "config/record_time_limit.h"
 #include "config/table_writer.h"
 #include "contingency/case_result.h"
 #include "simulator/runner/memory_run.h"
@@ -13,8 +14,10 @@ namespace {
 
 /// The sensors of all units trigger on one disturbance within this time.
 constexpr TimeNs kTriggerSpreadNs = 200 * kMillisecond;
+/// From a trigger to the first chunk: the sensors' agreement, their offer and the archives' first round of credits.
+constexpr Cycle kUploadDelayCycleCount = 11;
 
-std::optional<TimeInterval> find_dump(const CheckResult& result) {
+std::optional<TimeInterval> find_dump(const CheckResult& result, const PlantConfig& plant) {
   std::vector<RecordOutcome> records = result.records;
   std::ranges::sort(records, {}, &RecordOutcome::trigger_ns);
   std::span<const RecordOutcome> largest;
@@ -24,8 +27,18 @@ std::optional<TimeInterval> find_dump(const CheckResult& result) {
     if (last - first > std::ssize(largest)) largest = {first, last};
   }
   if (largest.empty()) return std::nullopt;
-  return TimeInterval{largest.front().trigger_ns,
-                      std::min(std::ranges::max(largest, {}, &RecordOutcome::end_ns).end_ns, result.duration_ns)};
+  const TimeNs trigger_ns = largest.front().trigger_ns;
+  TimeNs end_ns = std::min(std::ranges::max(largest, {}, &RecordOutcome::end_ns).end_ns, result.duration_ns);
+  const TimeNs start_ns = trigger_ns + kUploadDelayCycleCount * from_us(plant.timing.cycle_us);
+  if (start_ns >= end_ns) return TimeInterval{trigger_ns, end_ns};
+  // A failure that starts too early lasts into the burst, and one that starts too late misses it.
+  for (int station = 0; station < plant.station_count; ++station) {
+    const PlantConfig& design = plant.get_station(station);
+    const std::int64_t record_count = std::min<std::int64_t>(ceil_div(std::ssize(largest), plant.station_count),
+                                                             std::ssize(design.units) * design.layout.sensors_per_unit);
+    end_ns = std::min(end_ns, start_ns + compute_min_burst_duration_ns(design, trigger_ns, record_count));
+  }
+  return TimeInterval{start_ns, end_ns};
 }
 
 BatchJson describe_base_run(const Scenario& scenario, int job_count, TaskChannel& channel) {
@@ -49,7 +62,8 @@ BatchJson describe_base_run(const Scenario& scenario, int job_count, TaskChannel
     if (unit.in_service_ns != kNever) in_service_ns = std::max(in_service_ns, unit.in_service_ns);
   }
   description["in_service_ns"] = in_service_ns;
-  if (const std::optional<TimeInterval> dump = find_dump(result)) description["dump"] = {dump->start_ns, dump->end_ns};
+  if (const std::optional<TimeInterval> dump = find_dump(result, scenario.plant))
+    description["dump"] = {dump->start_ns, dump->end_ns};
   return description;
 }
 

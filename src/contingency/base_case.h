@@ -23,7 +23,7 @@ struct BaseCase {
   std::vector<Occurrence> occurrences;
   /// When the last unit that entered service did.
   TimeNs in_service_ns = 0;
-  /// From the trigger to the last outcome of the largest set of records that were triggered together.
+  /// The burst in which the largest set of records that were triggered together is uploaded at the highest rate.
   std::optional<TimeInterval> dump;
   /// From get_station_scenario().
   std::vector<Scenario> stations;

@@ -212,3 +212,16 @@ def test_base_case_is_extended_while_it_is_outside_and_unsettled():
     study = read_study("study")
     assert study["study"]["base_case"]["consequence"] == "trip"
     assert {case["consequence"] for case in study["cases"]} == {"trip"}
+
+
+def test_dump_moment_is_in_the_burst_of_records():
+    # Only the burst overloads the trunk of LAN B, and it lasts for less than a tenth of the records' transfer.
+    scenario = write_scenario("""
+        duration_ms = 3500
+        plant.unit_count = 2
+        network.priority_queues = false
+        link."b.hall/up".rate_mbit_s = 250
+        event = [{ at_ms = 1000, type = "trigger_record", target = "u*" }]""")
+    run_peerex("contingency", scenario, "--output", "out", "--jobs", 2, expected_status=1)
+    cases = json.loads(Path("out/contingency.json").read_text())["cases"]
+    assert ("dump", "a.hall/up") in {(case["moment"], case["target"]) for case in cases if case["verdict"] == "fail"}
