@@ -259,7 +259,8 @@ struct StabilityResult {
   /// The units that swing most, if the response grows or is hardly damped.
   std::vector<UnitId> unstable_units;
   bool has_grown = false;
-  /// Why the response is unknown, the message for `unstable_units` if they need a limiter for that, or empty.
+  /// Why the response is unknown, the message for `unstable_units` if they need a limiter for that or their equilibrium
+  /// is not healthy, or empty.
   std::string error;
 };
 

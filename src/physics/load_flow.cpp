@@ -64,10 +64,7 @@ class UnitFlow {
     GeneratorConfig& machine = config_.generator;
     // With the breaker closed, these modes hold whatever voltage they find, which determines no operating point.
     if (setpoint.mode >= ControlMode::kOff && machine.breaker_closed) setpoint_ = {.value_pu = machine.setpoint_pu};
-    Random random(derive_seed(seed, "parameter_spread", unit));
-    for (double* parameter : {&machine.h, &machine.tdo_p, &machine.active_power_pu}) {
-      *parameter *= 1 + random.draw_real(-machine.parameter_spread, machine.parameter_spread);
-    }
+    apply_parameter_spread(seed, unit, machine);
   }
 
   [[nodiscard]] double get_active_power_pu() const {
@@ -292,6 +289,13 @@ std::vector<Phasor> solve_cascade_bus_voltages(
 }
 
 }  // namespace
+
+void apply_parameter_spread(std::uint64_t seed, UnitId unit, GeneratorConfig& machine) {
+  Random random(derive_seed(seed, "parameter_spread", unit));
+  for (double* parameter : {&machine.h, &machine.tdo_p, &machine.active_power_pu}) {
+    *parameter *= 1 + random.draw_real(-machine.parameter_spread, machine.parameter_spread);
+  }
+}
 
 std::vector<Generator> create_steady_generators(const Scenario& scenario, const GridEquivalent& grid,
                                                 std::span<const Setpoint> setpoints) {

@@ -8,6 +8,9 @@
 
 namespace peerex {
 
+/// Replaces the nominal parameters of `machine` by those that `unit` has in a run with `seed`.
+void apply_parameter_spread(std::uint64_t seed, UnitId unit, GeneratorConfig& machine);
+
 /// Applies parameter_spread and returns the machines in the steady state in which no regulator has a control error.
 /// A machine with an open breaker is de-excited after a cold start, and in the mode kOff.
 /// With a closed breaker, a machine in the mode kOff starts at its generator.setpoint_pu.

@@ -16,6 +16,8 @@ class Protection {
   explicit Protection(const GeneratorConfig& config);
 
   void step(const GeneratorOutput& output, double cycle_s);
+  /// Returns one bit for each Trip whose timer runs at `output`.
+  [[nodiscard]] std::uint8_t compute_pickup_mask(const GeneratorOutput& output) const;
   /// Returns whether a first trip is possible within `duration_s`.
   [[nodiscard]] bool can_trip_within(double duration_s) const {
     const auto can_expire = [&](const Timer& timer) { return timer.elapsed_s + duration_s > timer.delay_s; };

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "config/names.h"
+#include "control/dispatch.h"
 #include "control/regulator.h"
 #include "core/error.h"
 #include "core/random.h"
@@ -118,6 +119,12 @@ class ProbedStation {
   }
 
   [[nodiscard]] const ProbeSize& get_size() const { return size_; }
+
+  [[nodiscard]] std::vector<Measurement> list_measurements() const {
+    std::vector<Measurement> measurements(units_.size());
+    std::ranges::transform(units_, measurements.begin(), &Unit::measurement);
+    return measurements;
+  }
 
   /// Advances by kIntervalNs, and returns each unit's response.
   std::vector<Response> measure_responses() {
@@ -272,12 +279,31 @@ bool can_probe_stability(const PlantConfig& plant) {
   });
 }
 
+PlantConfig resolve_biases(const PlantConfig& plant) {
+  PlantConfig resolved = plant;
+  for (std::size_t unit = 0; unit < plant.units.size(); ++unit)
+    resolved.units[unit] = resolve_bias(plant, static_cast<UnitId>(unit));
+  return resolved;
+}
+
+bool has_active_limiter(const PlantConfig& plant, std::span<const Measurement> equilibrium) {
+  for (std::size_t unit = 0; unit < equilibrium.size(); ++unit) {
+    // This setpoint has no error of its own.
+    const Setpoint setpoint{.value_pu = equilibrium[unit].field_current_pu, .mode = ControlMode::kFieldCurrent};
+    if (Regulator(plant, static_cast<UnitId>(unit)).compute_steady_error(equilibrium[unit], setpoint) != 0) return true;
+  }
+  return false;
+}
+
 ProbeResult probe_stability(const Scenario& scenario, std::span<const Setpoint> setpoints) {
   // The threads of a campaign share the failure log.
   const std::string owner_name = fmt::format("stability test {}", gettid());
   ProbedStation station(scenario, setpoints, owner_name);
-  if (has_plugin(scenario.plant)) return measure_stability_in_child(station, setpoints.size(), owner_name);
-  ProbeResult result = measure_stability(station);
+  std::vector<Measurement> equilibrium = station.list_measurements();
+  ProbeResult result = has_plugin(scenario.plant) ? measure_stability_in_child(station, setpoints.size(), owner_name)
+                                                  : measure_stability(station);
+  result.equilibrium = std::move(equilibrium);
+  if (has_plugin(scenario.plant)) return result;
   if (const std::optional<UnitId> unit = station.find_drifted_unit(); unit && result.unstable_units.empty()) {
     throw InputError(
         "{}: the voltage drifts out of the setpoint's band, as when regulator.vamax, vamin, vimax or vimin limits the "

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "config/scenario.h"
+#include "control/characteristics.h"
 #include "core/plugin_failure.h"
 #include "core/setpoint.h"
 
@@ -15,11 +16,18 @@ struct ProbeResult {
   bool has_grown = false;
   /// Unless it is kNone, the response is unknown.
   PluginFailure plugin_failure = PluginFailure::kNone;
+  /// Each unit's state before the disturbance.
+  std::vector<Measurement> equilibrium;
 };
 
 [[nodiscard]] bool has_plugin(const PlantConfig& plant);
 /// Returns whether all plug-ins of `plant` are loaded.
 [[nodiscard]] bool can_probe_stability(const PlantConfig& plant);
+
+/// Returns `plant` with the default biases of its own operating point, which then stay if that point is changed.
+[[nodiscard]] PlantConfig resolve_biases(const PlantConfig& plant);
+/// Returns whether a limiter of any unit acts in `equilibrium`, with the settings of `plant`.
+[[nodiscard]] bool has_active_limiter(const PlantConfig& plant, std::span<const Measurement> equilibrium);
 
 /// Disturbs a station of ideal regulators slightly, in the equilibrium of `setpoints` on the constant grid of
 /// `scenario`. The events are ignored. Plug-ins run in a child process. Requires can_probe_stability(). Throws

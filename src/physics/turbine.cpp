@@ -28,6 +28,23 @@ double compute_steady_gate_pu(const GovernorConfig& config, double power_pu, dou
   return (power_pu + config.at * config.qnl) / (config.at - config.dturb * speed_deviation_pu);
 }
 
+double compute_steady_power_pu(const UnitConfig& unit, double initial_power_pu, double initial_speed_deviation_pu,
+                               double speed_deviation_pu) {
+  const auto compute_damping_pu = [&](double speed_pu) { return unit.generator.d * speed_pu * (1 + speed_pu); };
+  double power_pu = initial_power_pu + compute_damping_pu(initial_speed_deviation_pu);
+  if (const GovernorConfig& governor = unit.governor; governor.enabled) {
+    const double gate_pu = std::clamp(compute_steady_gate_pu(governor, power_pu, initial_speed_deviation_pu) +
+                                          (initial_speed_deviation_pu - speed_deviation_pu) / governor.droop_pu,
+                                      governor.gmin, governor.gmax);
+    power_pu = governor.model == GovernorModel::kIeeeg3
+                   ? governor.a23 * gate_pu
+                   : governor.at * (gate_pu - governor.qnl) - governor.dturb * gate_pu * speed_deviation_pu;
+  } else if (unit.generator.turbine != TurbineModel::kConstantPower) {
+    power_pu *= (1 + speed_deviation_pu) / (1 + initial_speed_deviation_pu);
+  }
+  return power_pu - compute_damping_pu(speed_deviation_pu);
+}
+
 HydroGovernor::HydroGovernor(const GovernorConfig& config, double power_pu, double speed_deviation_pu)
     : config_(config) {
   settle_state(power_pu, speed_deviation_pu);

@@ -35,6 +35,11 @@ class HydroGovernor {
 /// Returns the gate opening at which the governor's turbine gives `power_pu` in steady state.
 [[nodiscard]] double compute_steady_gate_pu(const GovernorConfig& config, double power_pu, double speed_deviation_pu);
 
+/// Returns the electrical power at which a synchronised unit settles at `speed_deviation_pu`, if it started with
+/// `initial_power_pu` at `initial_speed_deviation_pu`.
+[[nodiscard]] double compute_steady_power_pu(const UnitConfig& unit, double initial_power_pu,
+                                             double initial_speed_deviation_pu, double speed_deviation_pu);
+
 /// A unit's prime mover: a HydroGovernor, or a constant output that only an overspeed or an open breaker changes.
 class Turbine {
  public:

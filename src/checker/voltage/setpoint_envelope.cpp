@@ -9,9 +9,6 @@
 namespace peerex {
 namespace {
 
-constexpr double kVoltageBandPu = 0.01;
-constexpr double kReactivePowerBandPu = 0.05;
-constexpr double kFieldCurrentBandPu = 0.05;
 /// In multiples of generator.tdo_p, with which the voltage decays if the field is short-circuited.
 constexpr double kDeExcitationTimeRatio = 1.5;
 /// A transfer starts from the recent operating point, and not from the value during a grid fault.

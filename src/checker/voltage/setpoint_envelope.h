@@ -11,6 +11,10 @@
 
 namespace peerex {
 
+inline constexpr double kVoltageBandPu = 0.01;
+inline constexpr double kReactivePowerBandPu = 0.05;
+inline constexpr double kFieldCurrentBandPu = 0.05;
+
 /// The part of a setpoint change by which it may overshoot.
 inline constexpr double kOvershootRatio = 0.1;
 /// The change of field current that a disturbance of 1 pu of terminal voltage can induce.

@@ -2,12 +2,15 @@
 
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "checker/voltage/final_state.h"
 #include "config/unit_ids.h"
 #include "core/error.h"
+#include "physics/load_flow.h"
 #include "physics/phasor.h"
 #include "physics/sequence_network.h"
 #include "physics/stability_probe.h"
 #include "physics/thermal_rating.h"
+#include "physics/turbine.h"
 
 namespace peerex {
 namespace {
@@ -82,11 +85,43 @@ std::vector<Setpoint> predict_final_setpoints(const StationEvidence& station) {
   return setpoints;
 }
 
-/// Probes the station with `setpoints`, the grid and breakers of `time_ns`, and nothing that varies.
-/// With `has_limiters`, the limiters act as they do with hot windings.
-StabilityResult probe_operating_point(const StationEvidence& station, std::vector<Setpoint> setpoints, TimeNs time_ns,
-                                      bool has_limiters) try {
-  Scenario scenario{.seed = station.run.get_scenario().seed, .plant = station.plant};
+/// Gives a synchronised unit of `model` the load that its turbine approaches at `speed_deviation_pu`, the grid's speed.
+/// `present_power_pu` selects the load on the way there instead.
+void set_steady_load(const StationEvidence& station, UnitId unit, double speed_deviation_pu,
+                     std::optional<double> present_power_pu, Scenario& model) {
+  const UnitConfig& original = station.plant.units[unit];
+  const double initial_speed_pu =
+      original.generator.breaker_closed ? station.plant.grid.initial_speed_deviation_pu.value_or(0) : 0;
+  if (original.generator.breaker_closed && speed_deviation_pu == initial_speed_pu) return;
+  // The load flow multiplies the nominal load by the unit's spread.
+  GeneratorConfig spread = original.generator;
+  spread.active_power_pu = 1;
+  apply_parameter_spread(model.seed, unit, spread);
+  const double initial_pu =
+      original.generator.breaker_closed ? spread.active_power_pu * original.generator.active_power_pu : 0;
+  double power_pu = compute_steady_power_pu(original, initial_pu, initial_speed_pu, speed_deviation_pu);
+  if (present_power_pu)
+    power_pu = std::clamp(*present_power_pu, std::min(initial_pu, power_pu), std::max(initial_pu, power_pu));
+  UnitConfig& config = model.plant.units[unit];
+  config.generator.active_power_pu = power_pu / spread.active_power_pu;
+  // The model turns at rated speed, where the load of a gate at its limit needs a slightly different opening.
+  constexpr double kRoundingPu = 1e-9;
+  const double gate_pu = compute_steady_gate_pu(config.governor, power_pu, 0);
+  config.governor.gmin = std::min(config.governor.gmin, gate_pu - kRoundingPu);
+  config.governor.gmax = std::max(config.governor.gmax, gate_pu + kRoundingPu);
+}
+
+/// A station in which nothing varies.
+struct StationModel {
+  /// Its limiters act as they do with hot windings.
+  Scenario scenario;
+  std::vector<Setpoint> setpoints;
+};
+
+/// Returns the station with `setpoints`, and the grid and breakers of `time_ns`. At the end of the window, each unit
+/// has the load that it approaches.
+StationModel make_station_model(const StationEvidence& station, std::vector<Setpoint> setpoints, TimeNs time_ns) {
+  Scenario scenario{.seed = station.run.get_scenario().seed, .plant = resolve_biases(station.plant)};
   GridConfig& grid = scenario.plant.grid;
   const std::vector<SourceSegment> source_segments = list_source_segments(station);
   const auto next_segment = std::ranges::upper_bound(source_segments, time_ns, {}, &SourceSegment::start_ns);
@@ -95,14 +130,18 @@ StabilityResult probe_operating_point(const StationEvidence& station, std::vecto
   grid.fluctuation_pu = 0;
   if (grid.initial_speed_deviation_pu) grid.initial_speed_deviation_pu = 0;
   bool is_any_synchronised = false;
-  for (std::size_t unit = 0; unit < setpoints.size(); ++unit) {
+  for (const UnitId unit : get_unit_ids(station.layout)) {
     const MachineObservation row = read_machine_row(station, unit, time_ns);
     UnitConfig& config = scenario.plant.units[unit];
     config.generator.breaker_closed = row.breaker_closed != 0;
     is_any_synchronised |= config.generator.breaker_closed;
+    if (config.generator.breaker_closed) {
+      const bool is_final = time_ns == station.window.end_ns - 1;
+      set_steady_load(station, unit, recorded.speed_deviation_pu,
+                      is_final ? std::nullopt : std::optional<double>(row.active_power_pu), scenario);
+    }
     // A limiter that heats up would disturb the response.
     LimiterConfig& limiters = config.regulator.limiters;
-    limiters.enabled &= has_limiters;
     limiters.oel_peak_time_s = limiters.scl_time_s = 0;
     Setpoint& setpoint = setpoints[unit];
     // With the breaker closed, kOff and kHold keep the voltage that they found.
@@ -113,7 +152,15 @@ StabilityResult probe_operating_point(const StationEvidence& station, std::vecto
   if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
   if (grid.lines.empty()) grid.lines = {{.x_pu = kOpenLineReactancePu}};
   if (is_any_synchronised) apply_grid_faults(station, time_ns, scenario.plant);
-  const ProbeResult result = probe_stability(scenario, setpoints);
+  return {std::move(scenario), std::move(setpoints)};
+}
+
+/// Sets `equilibrium`, if there is one.
+StabilityResult probe_operating_point(StationModel model, TimeNs time_ns, bool has_limiters,
+                                      std::vector<Measurement>& equilibrium) try {
+  for (UnitConfig& config : model.scenario.plant.units) config.regulator.limiters.enabled &= has_limiters;
+  ProbeResult result = probe_stability(model.scenario, model.setpoints);
+  equilibrium = std::move(result.equilibrium);
   if (result.plugin_failure != PluginFailure::kNone) {
     return {.time_ns = time_ns,
             .error = fmt::format("{}: it {}", kProbePluginFailedText, describe_plugin_failure(result.plugin_failure))};
@@ -123,15 +170,34 @@ StabilityResult probe_operating_point(const StationEvidence& station, std::vecto
   return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
 }
 
-/// Probes without limiters and, at the end of the window, also with those that act or are going to.
+/// Probes without limiters. At the end of the window it also probes with those that act or are going to, and judges the
+/// equilibrium itself.
 StabilityResult probe_station(const StationEvidence& station, const std::vector<Setpoint>& setpoints, TimeNs time_ns) {
-  StabilityResult result = probe_operating_point(station, setpoints, time_ns, false);
-  if (!result.unstable_units.empty() || !result.error.empty() || time_ns != station.window.end_ns - 1 ||
-      !has_limited_unit(station, time_ns))
-    return result;
-  result = probe_operating_point(station, setpoints, time_ns, true);
-  if (!result.unstable_units.empty()) result.error = kUnstableText;
-  if (!result.error.empty()) result.error += ", once the limiters hold the currents at their continuous limits";
+  const StationModel model = make_station_model(station, setpoints, time_ns);
+  const PlantConfig& plant = model.scenario.plant;
+  std::vector<Measurement> unlimited;
+  StabilityResult result = probe_operating_point(model, time_ns, false, unlimited);
+  if (!result.unstable_units.empty() || !result.error.empty() || time_ns != station.window.end_ns - 1) return result;
+  const bool is_overloaded = has_overloaded_unit(plant, unlimited);
+  std::vector<Measurement> limited = unlimited;
+  if (is_overloaded || has_active_limiter(plant, unlimited) || has_limited_unit(station, time_ns)) {
+    result = probe_operating_point(model, time_ns, true, limited);
+    if (!result.unstable_units.empty()) result.error = kUnstableText;
+    if (!result.error.empty()) {
+      result.error += ", once the limiters hold the currents at their continuous limits";
+      return result;
+    }
+  }
+  // A winding may carry an overload until it is hot, so only a protection is judged after that.
+  const std::vector<Measurement>& cold = is_overloaded ? unlimited : limited;
+  for (const UnitId unit : get_unit_ids(station.layout)) {
+    result.error = describe_steady_pickup(plant.units[unit], cold[unit]);
+    if (result.error.empty()) result.error = describe_steady_pickup(plant.units[unit], limited[unit]);
+    if (result.error.empty()) result.error = describe_steady_error(plant.units[unit], cold[unit], setpoints[unit]);
+    if (result.error.empty()) continue;
+    result.unstable_units = {unit};
+    break;
+  }
   return result;
 }
 
@@ -212,18 +278,25 @@ void StabilityChecker::check_final_stability(const StationDisturbances& disturba
     return unit.in_service_ns != kNever && unit.get_promise(Promise::kVoltage).open_questions.empty();
   };
   const auto has_failed = [](const MachineTrace& trace) { return trace.trip_mask != 0 || !trace.failures.empty(); };
-  std::optional<StabilityResult> stability;
-  if (std::ranges::all_of(result.units, has_settled) && std::ranges::none_of(disturbances.traces, has_failed)) {
-    stability = test_operating_point(disturbances, station_.window.end_ns - 1);
-    result.is_stability_untested = !stability;
-  }
-  result.plugin_stability_results = plugin_results_;
-  if (!stability) return;
   const auto add_open_question = [&](UnitId unit, std::string message) {
     UnitAssessment& assessment = result.units[unit];
     PromiseLog(station_, unit, assessment.get_promise(Promise::kVoltage)).add_open_question(std::move(message));
     assessment.verdict = std::max(assessment.verdict, Verdict::kUndecided);
   };
+  std::optional<StabilityResult> stability;
+  if (std::ranges::all_of(result.units, has_settled) && std::ranges::none_of(disturbances.traces, has_failed)) {
+    const TimeNs end_ns = station_.window.end_ns - 1;
+    stability = test_operating_point(disturbances, end_ns);
+    result.is_stability_untested = !stability;
+    for (const UnitId unit : get_unit_ids(station_.layout)) {
+      std::string message =
+          describe_pending_trip(station_.plant.units[unit], read_machine_row(station_, unit, end_ns - kSecond),
+                                read_machine_row(station_, unit, end_ns));
+      if (!message.empty()) add_open_question(unit, std::move(message));
+    }
+  }
+  result.plugin_stability_results = plugin_results_;
+  if (!stability) return;
   for (auto& [unit, message] : check_free_speeds(station_, stability->time_ns))
     add_open_question(unit, std::move(message));
   if (!stability->error.empty() && stability->unstable_units.empty()) add_open_question(0, stability->error);
