@@ -32,25 +32,43 @@ const TraceQuantity kSusceptance{"Reactive power at rated voltage (pu)", [](cons
                                    return row.reactive_power_pu / (row.voltage_pu * row.voltage_pu);
                                  }};
 
-/// A run that switches the stabiliser off, or steps into a limiter, is meant to leave the voltage promise's band.
-enum class VoltagePromise : std::uint8_t { kJudged, kNotJudged };
+enum class VoltagePromise : std::uint8_t {
+  kJudged,
+  /// A step into a limiter or a deep dip is meant to leave the band, but not to trip, slip or oscillate.
+  kOnlyMachineHealth,
+  /// The comparison without the stabiliser may oscillate.
+  kNotJudged,
+};
+
+bool is_health_clause(std::string_view clause) {
+  return clause == kTrippedClause || clause == kLostSynchronismClause || clause == kOverspeedClause ||
+         clause == kUndampedOscillationClause;
+}
+
+Verdict judge_machine_health(const PromiseResult& voltage) {
+  Verdict verdict = Verdict::kPass;
+  for (const Violation& violation : voltage.violations) {
+    if (is_health_clause(violation.clause)) verdict = std::max(verdict, violation.get_verdict());
+  }
+  return verdict;
+}
 
 ProcedureRun judge_run(const Trace& trace, VoltagePromise voltage_promise) {
   ProcedureRun run{trace.name};
   if (trace.assessment.verdict == Verdict::kNoVerdict)
     return {trace.name, Verdict::kNoVerdict, {}, Verdict::kNoVerdict};
   for (const Promise promise : kPromises) {
-    const Verdict verdict = trace.assessment.get_promise(promise).verdict;
     if (promise == Promise::kVoltage && voltage_promise == VoltagePromise::kNotJudged) continue;
+    const PromiseResult& result = trace.assessment.get_promise(promise);
+    const Verdict verdict = promise == Promise::kVoltage && voltage_promise == VoltagePromise::kOnlyMachineHealth
+                                ? judge_machine_health(result)
+                                : result.verdict;
     if (verdict > run.verdict) run = {trace.name, verdict};
     if (verdict == run.verdict) run.promise_names.push_back(get_name(promise));
   }
   run.report_verdict = trace.assessment.verdict;
   for (const Violation& violation : trace.assessment.get_promise(Promise::kVoltage).violations) {
-    const bool is_machine_state = violation.clause == kTrippedClause || violation.clause == kLostSynchronismClause ||
-                                  violation.clause == kOverspeedClause ||
-                                  violation.clause == kUndampedOscillationClause || violation.clause == kLimitedClause;
-    if (is_machine_state)
+    if (is_health_clause(violation.clause) || violation.clause == kLimitedClause)
       run.machine_findings.try_emplace(violation.clause,
                                        fmt::format("{} at {:.0f} ms", violation.message, to_ms(violation.start_ns)));
   }
@@ -231,7 +249,7 @@ void test_limiter(ProcedureContext& context, Experiment& experiment, const Trace
   set_limit(limiters, limit_pu);
   experiment.add_setpoint(kStimulusS, experiment.get_generator().setpoint_pu + step_pu);
   constexpr double kDurationS = 12;
-  const Trace trace = context.run_variant("", experiment, kDurationS, VoltagePromise::kNotJudged);
+  const Trace trace = context.run_variant("", experiment, kDurationS, VoltagePromise::kOnlyMachineHealth);
   const std::vector<double> values = trace.get_values(quantity, kStimulusS);
   constexpr double kTolerancePu = 0.005;
   context.add_figure({.name = "limit_pu", .value = limit_pu, .label = "Limit during the test (pu)"});
@@ -380,7 +398,7 @@ void test_ride_through(ProcedureContext& context, Experiment& experiment) {
     const std::filesystem::path directory = context.runs_directory / fmt::format("{}.{}", context.result.name, variant);
     const Experiment faulted = is_whole_curve ? add_consecutive_dips(experiment, kStimulusS, dips, directory)
                                               : add_dip(experiment, kStimulusS, dips[index], directory);
-    const Trace trace = context.run_variant(variant, faulted, duration_s, VoltagePromise::kNotJudged);
+    const Trace trace = context.run_variant(variant, faulted, duration_s, VoltagePromise::kOnlyMachineHealth);
     std::vector<double> angles_deg = unwrap_rotor_angles(trace);
     const auto add_figure = [&](std::string_view name, std::string_view words, double value,
                                 std::optional<double> maximum) {
@@ -395,7 +413,9 @@ void test_ride_through(ProcedureContext& context, Experiment& experiment) {
                kMaxAngleDeg);
     add_figure("trip_count", "trips", trace.rows.back().trip_mask != 0 ? 1 : 0, 0);
     add_figure("final_error_pct", "final voltage error (%)",
-               100 * std::abs(trace.rows.back().voltage_pu - trace.rows.back().reference_pu), 1);
+               100 * measure_max_difference(trace.get_values(kVoltage, duration_s - 1),
+                                            trace.get_values(kReference, duration_s - 1)),
+               1);
     voltages.push_back({label, trace.get_values(bus_voltage)});
     angles_deg.resize(chart_row_count);
     angles.push_back({label, std::move(angles_deg)});

@@ -4,6 +4,7 @@ import csv
 import json
 from pathlib import Path
 
+import pytest
 from program import MISSION, run_peerex, write_scenario
 
 
@@ -125,3 +126,13 @@ def test_trip_is_named_as_the_cause_of_a_failure():
         generator = { overvoltage_trip_pu = 1.08, overvoltage_delay_s = 0.05 }""")
     result = run_peerex("commission", scenario, "--procedure", "load_rejection", "--output", "out", expected_status=1)
     assert "tripped by the overvoltage protection at" in result.stdout
+
+
+@pytest.mark.parametrize("procedure", ["under_excitation_limiter", "stator_current_limiter"])
+def test_limit_cycle_of_a_limiter_fails_its_procedure(procedure):
+    scenario = write_scenario("""
+        plant.unit_count = 1
+        sensor.noise_rms_pu = 0
+        regulator = { kpr = 80, ta = 0.005, reactive_current_gain = 10 }""")
+    result = run_peerex("commission", scenario, "--procedure", procedure, "--output", "out", expected_status=1)
+    assert "undamped oscillation" in result.stdout
