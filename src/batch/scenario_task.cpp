@@ -22,7 +22,7 @@ std::string quote_shell_word(const std::string& word) {
 }  // namespace
 
 Scenario ScenarioTask::load_scenario(bool loads_plugins) const {
-  Scenario scenario = peerex::load_scenario(scenario_path, overrides);
+  Scenario scenario = load_input_scenario(scenario_path, overrides);
   if (loads_plugins) load_plugins(scenario, overrides);
   record_plugin_checksums(scenario);
   validate_memory_run(scenario);

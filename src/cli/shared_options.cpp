@@ -25,7 +25,7 @@ std::vector<std::string> ScenarioOptions::list_overrides() const {
   return all_overrides;
 }
 
-Scenario ScenarioOptions::load_scenario() const { return peerex::load_scenario(path, list_overrides()); }
+Scenario ScenarioOptions::load_scenario() const { return load_input_scenario(path, list_overrides()); }
 
 void ScenarioOptions::throw_with_location(const OperatingPointError& error) const {
   throw InputError("{}: {}", locate_cause(error.cause, path, list_overrides()), error.what());

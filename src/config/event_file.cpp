@@ -190,9 +190,10 @@ struct StationNames {
 
 class EventReader {
  public:
-  EventReader(const PlantConfig& plant, StartMode start, TimeNs end_ns)
+  EventReader(const PlantConfig& plant, StartMode start, TimeNs end_ns, bool accepts_event_at_end)
       : has_warm_up_(start == StartMode::kSteady),
         end_ns_(end_ns),
+        last_start_ns_(accepts_event_at_end ? end_ns : end_ns - 1),
         station_names_(NameTable::list_stations(plant.station_count)) {
     for (int station = 0; station < (plant.stations ? plant.station_count : 1); ++station)
       names_.emplace_back(plant.get_station(station));
@@ -231,19 +232,20 @@ class EventReader {
     table.reject_unknown_keys();
     if (repeat_count > 1) table.require_key("repeat_interval_ms");
     if (interval_ns > 0) table.require_key("repeat_count");
-    if (at_ns > std::min(end_ns_, kMaxScenarioTimeNs)) {
-      table.reject("at_ms", fmt::format("the event starts after the end of the run; duration_ms = {}",
-                                        format_toml_time_ms(end_ns_)));
+    if (at_ns > std::min(last_start_ns_, kMaxScenarioTimeNs)) {
+      table.reject("at_ms", fmt::format("the event starts {} the end of the run; duration_ms = {}",
+                                        at_ns == end_ns_ ? "at" : "after", format_toml_time_ms(end_ns_)));
     }
     if (interval_ns > (kMaxScenarioTimeNs - event.start_ns) / repeat_count) {
       table.reject("repeat_interval_ms",
                    fmt::format("the repetitions exceed the limit of {} ms", to_ms(kMaxScenarioTimeNs)));
     }
     // The line's trip ends the fault, and an end may follow that of the run.
-    if (event.start_ns > end_ns_ && event.type == EventType::kGridFault) {
+    if (event.start_ns > last_start_ns_ && event.type == EventType::kGridFault) {
       table.reject("reclose_ms",
-                   fmt::format("the fault at the reclosing starts at {} ms, after the end of the run; duration_ms = {}",
-                               format_toml_time_ms(event.start_ns), format_toml_time_ms(end_ns_)));
+                   fmt::format("the fault at the reclosing starts at {} ms, {} the end of the run; duration_ms = {}",
+                               format_toml_time_ms(event.start_ns), event.start_ns == end_ns_ ? "at" : "after",
+                               format_toml_time_ms(end_ns_)));
     }
     // The file's size limits the tables that do not expand, which are all that a replay.toml has.
     const std::size_t count = targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
@@ -391,6 +393,7 @@ class EventReader {
 
   bool has_warm_up_;
   TimeNs end_ns_;
+  TimeNs last_start_ns_;
   std::size_t expanded_count_ = 0;
   NameTable station_names_;
   /// One element for each station if they differ, and otherwise one for all.
@@ -440,8 +443,9 @@ void write_target(const Event& event, const PlantConfig& plant, TableWriter& wri
 
 }  // namespace
 
-std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns) {
-  EventReader reader(plant, start, end_ns);
+std::vector<Event> read_events(TableReader& root, const PlantConfig& plant, StartMode start, TimeNs end_ns,
+                               bool accepts_event_at_end) {
+  EventReader reader(plant, start, end_ns, accepts_event_at_end);
   std::vector<TableReader> tables = root.get_tables("event", std::numeric_limits<std::size_t>::max());
   std::vector<Event> events;
   std::vector<TableReader*> event_tables;

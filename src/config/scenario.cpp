@@ -80,7 +80,7 @@ void reject_unused_delays(TableReader& root, const toml::table& reference, const
 }
 
 Scenario read_scenario(toml::table document, std::string_view text, const std::filesystem::path& directory,
-                       std::span<const std::string> overrides) {
+                       std::span<const std::string> overrides, bool accepts_event_at_end) {
   TimeNs file_duration_ns = kDefaultDurationNs;
   TableReader({&document, 1}).read_time_ms("duration_ms", file_duration_ns, kMillisecond);
 
@@ -122,10 +122,27 @@ Scenario read_scenario(toml::table document, std::string_view text, const std::f
   scenario.operators = read_operators(root.get_table("operators"), get_largest_layout(scenario.plant));
   // An override may shorten the run, but an event beyond the file's own duration is a mistake.
   const TimeNs end_ns = scenario.is_stopped_early ? kNever : std::max(file_duration_ns, scenario.duration_ns);
-  scenario.events = read_events(root, scenario.plant, scenario.start, end_ns);
-  if (!scenario.is_stopped_early) remove_unreachable_events(scenario.events, scenario.duration_ns);
+  scenario.events = read_events(root, scenario.plant, scenario.start, end_ns, accepts_event_at_end);
+  if (!scenario.is_stopped_early)
+    remove_unreachable_events(scenario.events, scenario.duration_ns - (accepts_event_at_end ? 0 : 1));
   scenario.station_losses_ns = read_station_losses(root, scenario.plant.station_count, scenario.duration_ns);
   root.reject_unknown_keys();
+  return scenario;
+}
+
+Scenario read_scenario_file(const std::filesystem::path& path, std::span<const std::string> overrides,
+                            bool accepts_event_at_end) {
+  const std::string text = read_input_file(path, kMaxScenarioBytes);
+  toml::table document = parse_document(text, path);
+  if (document.empty())
+    throw InputError("{}:1: the scenario is empty; expected duration_ms or a section", path.string());
+  if (document.contains(kStationKey)) {
+    throw InputError(
+        "{}: {} marks one station's part of a cascade, which cannot run alone; use the cascade's replay.toml",
+        path.string(), kStationKey);
+  }
+  Scenario scenario = read_scenario(std::move(document), text, path.parent_path(), overrides, accepts_event_at_end);
+  scenario.source_path = path.string();
   return scenario;
 }
 
@@ -164,18 +181,11 @@ Scenario get_station_scenario(const Scenario& scenario, int station) {
 }
 
 Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
-  const std::string text = read_input_file(path, kMaxScenarioBytes);
-  toml::table document = parse_document(text, path);
-  if (document.empty())
-    throw InputError("{}:1: the scenario is empty; expected duration_ms or a section", path.string());
-  if (document.contains(kStationKey)) {
-    throw InputError(
-        "{}: {} marks one station's part of a cascade, which cannot run alone; use the cascade's replay.toml",
-        path.string(), kStationKey);
-  }
-  Scenario scenario = read_scenario(std::move(document), text, path.parent_path(), overrides);
-  scenario.source_path = path.string();
-  return scenario;
+  return read_scenario_file(path, overrides, true);
+}
+
+Scenario load_input_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
+  return read_scenario_file(path, overrides, false);
 }
 
 Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides) {
@@ -183,7 +193,7 @@ Scenario parse_scenario(std::string_view text, std::span<const std::string> over
   int station_number = 0;
   TableReader({&document, 1})(kStationKey, station_number, Range{1, kMaxStationCount});
   document.erase(kStationKey);
-  Scenario scenario = read_scenario(std::move(document), text, {}, overrides);
+  Scenario scenario = read_scenario(std::move(document), text, {}, overrides, true);
   if (station_number == 0) return scenario;
   if (station_number > scenario.plant.station_count) throw InputError("{} exceeds plant.station_count", kStationKey);
   return select_station(scenario, station_number - 1);

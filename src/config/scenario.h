@@ -85,6 +85,10 @@ struct Scenario {
 // Each override is "section.key=value". Invalid input throws InputError with the file, line, value and cause.
 
 [[nodiscard]] Scenario load_scenario(const std::filesystem::path& path, std::span<const std::string> overrides = {});
+/// For a new run. It also rejects an event at duration_ms, which the run does not contain, and drops a repetition
+/// there. A stored run must keep such an event, because its history identifies each event by its index.
+[[nodiscard]] Scenario load_input_scenario(const std::filesystem::path& path,
+                                           std::span<const std::string> overrides = {});
 /// Unlike load_scenario(), also accepts what format_scenario() writes for one station of a cascade.
 [[nodiscard]] Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides = {});
 /// Parses text that holds only [[event]] tables.
