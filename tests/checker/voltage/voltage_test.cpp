@@ -235,7 +235,8 @@ TEST(Voltage, MeasuresTheQuantityOfEachMode) {
         ModeCase{{1, -0.8, ControlMode::kPowerFactor}, &MachineObservation::reactive_power_pu, -0.3}}) {
     // A constant error is excused until the ramp towards the setpoint has ended, and that excuse has decayed.
     for (const auto& [error_pu, expected] : {std::pair(0.049F, Verdict::kPass), std::pair(0.06F, Verdict::kFail)}) {
-      const auto run = make_synchronised_run("", 7000);
+      // The plant must have the rows' load, and an equilibrium at each of the setpoints.
+      const auto run = make_synchronised_run("generator.active_power_pu = 0.4\ngrid.voltage_pu = 1.04", 7000);
       apply_setpoint(*run, 0, mode.setpoint);
       run->edit_rows<Firing>("u01.b2", 0, kEndMs, [&](Firing& row) { row.setpoint = mode.setpoint; });
       run->edit_rows<MachineObservation>("u01", 0, kEndMs, [&, error = error_pu](MachineObservation& row) {
