@@ -133,6 +133,18 @@ def test_breach_that_no_down_has_received_is_reported_by_the_next():
         assert stop_next_run(hosts) == 1
 
 
+def test_breach_of_an_interrupted_down_is_reported_by_the_next():
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        start_plant_with_breach(hosts)
+        with start_host_without_checkpoint(hosts, "c", "a"), start_peerex("down", "--directory", "a") as command:
+            wait_until(lambda: all(read_runs(name)[0]["has_finished"] for name in "ab"), TIMEOUT_S)
+            command.kill()
+            command.wait()
+            hosts.kill_host("c")
+        assert [hosts.processes[name].wait(TIMEOUT_S) for name in "ab"] == [1, 1]
+        assert stop_next_run(hosts) == 1
+
+
 def test_lost_host_keeps_its_inputs_although_the_others_have_deleted_that_part_of_the_log():
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
         hosts.start_hosts(*"abc")

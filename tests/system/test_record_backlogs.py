@@ -70,6 +70,13 @@ def test_files_without_an_entry_are_deleted_only_if_they_have_expired():
     assert {path.name for path in remaining_paths if path.stat().st_size == len("content")} == set(kept_names)
 
 
+def test_repair_of_a_lost_index_deletes_no_record_that_has_not_expired():
+    store_records(200)
+    Path("first/nodes/archive1/index.bin").write_bytes(b"")
+    continue_plant("first", "second", 1_000_000, "duration_ms = 8000\nrecorder.retention_count = 1000")
+    assert count_data_files("second") == 8 * 200
+
+
 def test_backlog_of_triggers_after_an_outage_delays_no_new_record():
     crash = '{type = "crash", target = "archive*", at_ms = 100, duration_ms = 24900}'
     scenario = write_scenario(f"duration_ms = 35000\n{PLANT}"

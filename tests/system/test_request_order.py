@@ -34,6 +34,13 @@ def begin_read(stack, host):
     connection.send(json.dumps({"version": 1, "command": "synchronize"}).encode())
 
 
+def begin_write(plant, unit, body):
+    connection = HTTPConnection("127.0.0.1", plant.http_port, timeout=TIMEOUT_S)
+    connection.request("POST", f"/api/v1/units/{unit}/setpoint", json.dumps(body),
+                       {"Authorization": f"Bearer {plant.token}"})
+    return closing(connection)
+
+
 def write_modbus(stack, address, port, value_pu):
     connection = stack.enter_context(socket.create_connection((address, port), TIMEOUT_S))
     connection.sendall(struct.pack(">HHHBBHHBf", 2, 0, 11, 1, 16, 0, 2, 4, value_pu))
@@ -100,23 +107,23 @@ def test_write_that_waits_at_a_cut_off_host_does_not_replace_a_later_one(changes
 
 
 @pytest.mark.parametrize("retry_gateway_index", [0, 1])
-@pytest.mark.parametrize("has_newer_setpoint", [False, True])
-def test_retry_of_an_attempt_that_was_read_after_a_pause_replaces_no_newer_setpoint(has_newer_setpoint,
+@pytest.mark.parametrize(("has_newer_setpoint", "writer_count"), [(False, 0), (True, 0), (True, 300)])
+def test_retry_of_an_attempt_that_was_read_after_a_pause_replaces_no_newer_setpoint(has_newer_setpoint, writer_count,
                                                                                     retry_gateway_index):
-    with start_plant(*SMALL_PLANT) as plant:
+    with start_plant(*SMALL_PLANT) as plant, ExitStack() as stack:
         process_id = read_process_table(plant.directory)["gateway1"]
         plant.inject_fault("pause", "gateway1")
         wait_until(lambda: has_stopped(process_id), TIMEOUT_S)
-        with closing(HTTPConnection("127.0.0.1", plant.http_port, timeout=TIMEOUT_S)) as connection:
-            connection.request("POST", f"/api/v1/{SETPOINT_PATH}", json.dumps(OLD_REQUEST),
-                               {"Authorization": f"Bearer {plant.token}"})
+        for index in range(writer_count):
+            stack.enter_context(begin_write(plant, "u02", {"value_pu": 1, "request_id": f"other-{index}"}))
+        with begin_write(plant, "u01", OLD_REQUEST) as connection:
             time.sleep(CLIENT_TIMEOUT_S)
             if has_newer_setpoint:
                 wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 0.99}, 1)[0] == 200, TIMEOUT_S)
             end_ms = plant.fetch_json("status", 1)["plant_ms"] + 50
             wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
             plant.run_command("clear")
-            assert connection.getresponse().status == 504
+            assert json.load(connection.getresponse())["result"] == "unknown"
         plant.wait_for_time(plant.read_status()["plant_ms"] + 200)
         status, _ = plant.send_request(SETPOINT_PATH, OLD_REQUEST, retry_gateway_index)
         assert (status, plant.fetch_json(SETPOINT_PATH)["value_pu"]) == ((504, 0.99) if has_newer_setpoint

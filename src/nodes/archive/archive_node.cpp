@@ -451,10 +451,9 @@ class ArchiveNode final : public Node {
       const auto [key, stage] = *expired_stages_.begin();
       expired_stages_.erase(key);
       const CatalogRecord* record = catalog_.find_record(key);
-      // A record that has changed since it expired is judged again after its sensor's next outcome.
-      if (record != nullptr ? is_deletable(*record) && record->entry.stage == stage
-                            : is_superseded(catalog_.get_records(), key, RecordStage::kComplete, retention_count_))
-        delete_record(key);
+      // The record or the newer ones can have changed since it was queued. Its sensor's next outcome judges it again.
+      const bool is_unchanged = record == nullptr || (is_deletable(*record) && record->entry.stage == stage);
+      if (is_unchanged && is_superseded(catalog_.get_records(), key, stage, retention_count_)) delete_record(key);
     }
   }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/link/host_sockets.h"
 #include "operator/distributed/peer_watcher.h"
+#include "operator/plant/exit_report.h"
 
 namespace peerex {
 namespace {
@@ -21,10 +22,11 @@ bool StopCoordinator::wait_for_peers(const FinishedRun& run, TimeNs wait_timeout
     log_host_message(fmt::format("host {} has not caught up and stops too; it may lack this run's records and reports",
                                  format_host_names(*network_.get_current_placement(), hosts)));
   }
-  if (run.has_stop_client) {
-    monitor_.update_report([](ReplicaReport& report) { report.is_verdict_reported = true; });
-    return true;
-  }
+  // The client can have been interrupted during that wait.
+  const bool is_reported = run.has_stop_client && has_connected_exit_listener();
+  monitor_.update_report(
+      [&](ReplicaReport& report) { report.has_stop_client = report.is_verdict_reported = is_reported; });
+  if (is_reported) return true;
   // A host that dies before it answers its client leaves the verdict to the next `down`.
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const auto has_client = [&](const ReplicaReport& report) {

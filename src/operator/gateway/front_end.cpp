@@ -177,24 +177,21 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     outcome.reply = *(co_await execute_request(request, request_id, arrival_time, std::nullopt))->reply;
     co_return outcome;
   }
-  if (is_overloaded) {
-    outcome.reply = make_unwritten_reply(request, ReplyReason::kOverloaded);
-    if (!is_gateway_request_id(outcome.request_id)) co_await record_unknown_result(submission, request, false);
-    co_return outcome;
-  }
-  const bool needs_controllers = is_valid || may_have_been_valid(request, model_.get_plant());
+  const bool needs_controllers = !is_overloaded && (is_valid || may_have_been_valid(request, model_.get_plant()));
   const WallTime decision_time = std::chrono::steady_clock::now();
   const std::uint64_t arrival_version = get_version_at_arrival(unit, mode, arrival_time);
   bool is_superseded = false;
   if (needs_controllers) is_superseded = co_await is_superseded_in_pause(unit, arrival_time);
   bool is_recorded = true;
-  if (is_valid && request.kind == AttemptKind::kRetriable) {
+  if (needs_controllers && is_valid && request.kind == AttemptKind::kRetriable) {
     const std::optional<UnrecordedAttempt> stored = co_await unrecorded_attempts_.find_attempt(unit, request_id);
     if (stored) is_recorded = co_await record_stored_attempt(*stored);
   }
   bool is_answered_by_step = false;
   bool may_reach_log = false;
-  if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
+  if (is_overloaded) {
+    outcome.reply = make_unwritten_reply(request, ReplyReason::kOverloaded);
+  } else if (needs_controllers && options_.legacy_request_ids.is_expired(unit, request.request_key)) {
     outcome.reply = {.result = SetpointResult::kUnknown, .reason = ReplyReason::kRequestIdExpired};
   } else if (is_superseded || !is_recorded) {
     outcome.reply = make_unwritten_reply(request, ReplyReason::kTimeout);
@@ -226,7 +223,7 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
   if (may_reach_log && outcome.reply.result == SetpointResult::kUnknown) co_await wait_until_supersedable(arrival_time);
   // A client that never learns a generated id cannot have it applied after the refusal.
   if (outcome.reply.result == SetpointResult::kRefused) outcome.request_id = request_id;
-  if (!is_station_part) count_result(outcome.reply.result, outcome.latency_ns);
+  if (!is_station_part && !is_overloaded) count_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
 }
 

@@ -1,8 +1,10 @@
 #include "operator/plant/exit_report.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <mutex>
 
 #include "core/diagnostic.h"
@@ -27,6 +29,15 @@ void add_exit_listener(int connection) {
 bool has_exit_listener() {
   const std::scoped_lock lock(listeners_mutex);
   return !listeners.empty();
+}
+
+bool has_connected_exit_listener() {
+  const std::scoped_lock lock(listeners_mutex);
+  return std::ranges::any_of(listeners, [](const FileDescriptor& listener) {
+    pollfd request{listener.get(), POLLRDHUP};
+    // A replica executes another host's request without a connection.
+    return listener.get() >= 0 && poll(&request, 1, 0) == 0;
+  });
 }
 
 void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text) {

@@ -20,6 +20,8 @@ void add_exit_listener(int connection);
 
 /// Returns whether a stop has been requested.
 [[nodiscard]] bool has_exit_listener();
+/// Returns whether the client of a stop request still waits for the exit status.
+[[nodiscard]] bool has_connected_exit_listener();
 
 /// Writes the `state` of a plant that has finished, and sends its exit status to the listeners. They also get
 /// `verdict_text` if the write fails or the plant has a log.
