@@ -31,6 +31,7 @@ named after its symptom. An entry that another names without a directory is in o
 - [Defects that took about 300,000 runs to appear](rare-protocol-defects.md)
 - [What restarted controllers do with readings that their observer cannot confirm](unconfirmed-readings.md)
 - [Joint voltage control](joint-control.md)
+- [The station's target has a version of its own](station-target.md)
 
 ## Machines and regulators
 
@@ -86,6 +87,8 @@ named after its symptom. An entry that another names without a directory is in o
 - [Which limit holds a unit](limits-are-recorded.md)
 - [The end of a run, `check` and `export`](end-of-run.md)
 - [Checking a running plant, and what the host's disk does to it](checking-a-running-plant.md)
+- [What one window of a check passes to the next](continuing-the-voltage-check.md)
+- [Judging the state that a plant approaches](judging-the-final-state.md)
 
 ## Runs, history and checkpoints
 
@@ -127,6 +130,11 @@ named after its symptom. An entry that another names without a directory is in o
 - [An independent trial of the console, the interfaces and the reports](operator-trial.md)
 - [Backups and snapshots are checkpoints with two different promises](backups-and-snapshots.md)
 - [A running cascade](running-cascade.md)
+- [When a waiting request is too late](order-of-requests.md)
+- [Who writes the audit log](audit-writer.md)
+- [Damage to the audit log](audit-damage.md)
+- [One commit point for a change of a directory](directory-changes.md)
+- [The commit point of a return to a snapshot](snapshot-return-commit.md)
 
 ## Several machines
 
@@ -147,6 +155,7 @@ named after its symptom. An entry that another names without a directory is in o
 - [A replica's own files are an input](replica-files.md)
 - [The clients of a follower that lags](lagging-follower.md)
 - [Failover is judged from its clients' record](host-fault-audit.md)
+- [Choosing the executor](executor-choice.md)
 
 ## Speed
 
