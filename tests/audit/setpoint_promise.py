@@ -176,6 +176,24 @@ def names_replaced_version(unit: UnitHistory, attempt: Attempt) -> bool:
         for row in list_driving_rows(unit, attempt.sent_time, attempt.replied_time))
 
 
+def is_execution_excused(unit: UnitHistory, attempt: Attempt, attempts: list[Attempt], premise: Premise) -> bool:
+    """An IEC 104 execution yields to a concurrent request. It first waits for those, so it has twice the time."""
+    if attempt.replied_time > attempt.sent_time + REPLY_TIMEOUT_US:
+        end_us = min(attempt.replied_time, attempt.sent_time + 2 * REPLY_TIMEOUT_US)
+        if end_us >= unit.run.duration_us or not can_reach_quorum(unit, premise, attempt, end_us):
+            return True
+    return names_replaced_version(unit, attempt) or (attempt.reason == "request_id_expired" and any(
+        other.request_id != attempt.request_id and other.sent_time < attempt.replied_time
+        and other.replied_time > attempt.sent_time for other in attempts))
+
+
+def can_reach_quorum(unit: UnitHistory, premise: Premise, attempt: Attempt, end_us: float) -> bool:
+    conditions = premise.get_conditions(attempt.sent_time, end_us)
+    peer_count = sum(node in conditions.healthy_nodes and conditions.are_connected(node, attempt.gateway)
+                     for node in list_nodes(unit.name, "c"))
+    return attempt.gateway in conditions.healthy_nodes and peer_count >= 3
+
+
 def is_excluded(requested_mode: str, unit_mode: str) -> bool:
     """Returns whether a station request skips a unit in unit_mode."""
     if requested_mode == "hold":
@@ -211,10 +229,8 @@ def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt])
                 or attempt.reason in ("abandoned", "not_participating")
                 or is_superseded_retry(attempt, attempts, premise)):
             continue
-        conditions = premise.get_conditions(attempt.sent_time, end_us)
-        peer_count = sum(node in conditions.healthy_nodes and conditions.are_connected(node, attempt.gateway)
-                         for node in list_nodes(unit.name, "c"))
-        if attempt.gateway in conditions.healthy_nodes and peer_count >= 3:
+        if can_reach_quorum(unit, premise, attempt, end_us):
+            conditions = premise.get_conditions(attempt.sent_time, end_us)
             yield replace(create_violation("not_acknowledged", attempt), must_hold=conditions.is_within_premise)
 
 
@@ -253,7 +269,8 @@ def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[A
     execution_values = {encode_value(attempt.value_pu) for attempt in unit_attempts if attempt.protocol == "iec104"}
     yield from check_progress(unit, premise, [
         attempt for attempt in recorded
-        if encode_value(attempt.value_pu) not in execution_values or not names_replaced_version(unit, attempt)])
+        if encode_value(attempt.value_pu) not in execution_values
+        or not is_execution_excused(unit, attempt, recorded, premise)])
     recorded = [attempt for attempt in recorded if attempt.reason != "abandoned"]
     yield from check_participation(unit, recorded)
     yield from check_recorded_replies(unit.run.setpoints, unit_attempts)

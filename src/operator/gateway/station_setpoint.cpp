@@ -133,8 +133,10 @@ Awaitable<StationOutcome> attempt_station_setpoint(FrontEnd& front_end, Setpoint
                                                  asio::steady_timer(executor, WallTime::max()));
   SetpointSubmission part = submission;
   part.is_station_part = true;
-  for (part.unit = 0; part.unit < unit_count; ++part.unit)
+  for (std::size_t unit = 0; unit < unit_count; ++unit) {
+    part.unit = static_cast<UnitId>(unit);
     front_end.spawn_task(submit_to_unit(front_end, part, audit_report, all));
+  }
   boost::system::error_code cancellation;
   co_await all->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
   StationOutcome outcome = combine_replies(submission, std::move(all->replies));
