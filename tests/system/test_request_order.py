@@ -16,7 +16,7 @@ import pytest
 from background import read_process_table
 from distributed_clients import advance_plant, connect_clients, wait_for_redundancy
 from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, has_stopped, prepare_hosts, read_log
-from program import PROGRAM, run_peerex, wait_until
+from program import PROGRAM, build_library, run_peerex, wait_until
 from running_plant import SMALL_PLANT, start_plant
 
 SETPOINT_PATH = "units/u01/setpoint"
@@ -79,6 +79,27 @@ def test_write_that_waits_for_the_log_is_superseded_by_a_later_one(has_waiting_r
             wait_until(write_twice, TIMEOUT_S)
             advance_plant(hosts, 100)
             assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
+
+
+def test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow():
+    def count_acknowledgements():
+        with ExitStack() as stack:
+            writes = []
+            for _ in range(20):
+                writes.append(write_modbus(stack, hosts.addresses["a"], hosts.modbus_port, 1.01))
+                time.sleep(0.1)
+            return sum(map(is_acknowledged, writes))
+
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        marker = Path("slow").resolve()
+        hosts.environments = dict.fromkeys("abc", {"LD_PRELOAD": build_library("slow_sync.c"),
+                                                   "SLOW_SYNC_MARKER": str(marker)})
+        hosts.failure_timeout_ms = 10_000
+        hosts.start_hosts(*"abc")
+        wait_for_redundancy(hosts)
+        marker.touch()
+        # The log's change of speed, like a pause of a loaded machine, looks like a stall at first.
+        assert any(count_acknowledgements() >= 16 for _ in range(8))
 
 
 @pytest.mark.parametrize("changes_executor", [False, True])

@@ -10,6 +10,8 @@ namespace {
 /// The horizon stays between half of this and all of it ahead. A successor computes up to it before it serves.
 constexpr Cycle kHorizonCycleCount = 128;
 constexpr Cycle kMaxLeadCycleCount = kHorizonCycleCount / 2;
+/// A gateway has given a write its version, or has ended it, within about this many cycles.
+constexpr Cycle kMaxGapCycleCount = 40;
 
 }  // namespace
 
@@ -56,10 +58,11 @@ void InputSequencer::log_requests(const std::stop_token& stop, RequestExpiry exp
       }
     }
     const std::scoped_lock lock(mutex_);
-    expire_superseded_writes(expiry);
+    order_superseded_writes(expiry);
     append_inputs(std::move(inputs));
     for (WaitingWrite& write : writes) {
       write.cycle = last_input_cycle_;
+      write.due_time_ns = read_monotonic_clock_ns() + 2 * (write.cycle - cycle_) * cycle_time_.get_average_ns();
       waiting_writes_.push_back(std::move(write));
     }
   }
@@ -68,10 +71,18 @@ void InputSequencer::log_requests(const std::stop_token& stop, RequestExpiry exp
   error_ = std::current_exception();
 }
 
-void InputSequencer::expire_superseded_writes(const RequestExpiry& expiry) {
+void InputSequencer::order_superseded_writes(const RequestExpiry& expiry) {
+  // The plant passes such gaps twice as fast as clients can cause them.
+  const Cycle gap_cycle_count = std::clamp<Cycle>(
+      std::chrono::nanoseconds(kMinClientTimeout).count() / 2 / cycle_time_.get_average_ns(), 1, kMaxGapCycleCount);
   std::map<Cycle, CycleInputs> expiries;
   std::erase_if(waiting_writes_, [&](const WaitingWrite& write) {
     if (!expiry.is_superseded(write.request)) return false;
+    // With a log that is always this slow, each write would expire in favour of the next.
+    if (read_monotonic_clock_ns() < write.due_time_ns + 2 * last_commit_wait_ns_) {
+      last_input_cycle_ = std::max(last_input_cycle_, write.cycle + gap_cycle_count);
+      return false;
+    }
     expiries[write.cycle].requests.push_back({write.origin, write.sequence_number, ""});
     return true;
   });
@@ -103,12 +114,14 @@ void InputSequencer::append_entry(Cycle cycle, CycleInputs inputs, Cycle horizon
   const std::optional<LogPoint> end = replication_.append_entries(
       0, epoch_, {encode_entry({.run_number = run_.number, .cycle = cycle, .inputs = std::move(inputs)})}, horizon_);
   has_ended_ |= !end;
-  if (end && blocks_plant) uncommitted_entries_.push_back({end->index, cycle});
+  if (end && blocks_plant) uncommitted_entries_.push_back({end->index, cycle, read_monotonic_clock_ns()});
 }
 
 bool InputSequencer::may_compute(Cycle cycle, LogPoint read_point) {
   const std::scoped_lock lock(mutex_);
   if (error_) std::rethrow_exception(error_);
+  if (!uncommitted_entries_.empty() && uncommitted_entries_.front().end_index <= read_point.index)
+    last_commit_wait_ns_ = read_monotonic_clock_ns() - uncommitted_entries_.front().append_time_ns;
   std::erase_if(uncommitted_entries_, [&](const auto& entry) { return entry.end_index <= read_point.index; });
   const auto is_due = [&](const auto& entry) { return entry.cycle <= cycle; };
   if (has_ended_ || cycle >= read_point.horizon_ns || std::ranges::any_of(uncommitted_entries_, is_due)) return false;

@@ -48,6 +48,7 @@ class InputSequencer {
   struct UncommittedEntry {
     std::uint64_t end_index;
     Cycle cycle;
+    TimeNs append_time_ns;
   };
 
   struct WaitingWrite {
@@ -55,11 +56,13 @@ class InputSequencer {
     BootId origin = 0;
     std::uint64_t sequence_number = 0;
     nlohmann::json request;
+    /// By then the plant would have reached its cycle at half its speed.
+    TimeNs due_time_ns = 0;
   };
 
   void log_requests(const std::stop_token& stop, RequestExpiry expiry);
-  /// These three require mutex_.
-  void expire_superseded_writes(const RequestExpiry& expiry);
+  /// These three require mutex_. This one keeps the waiting writes from replacing those that supersede them.
+  void order_superseded_writes(const RequestExpiry& expiry);
   void append_inputs(CycleInputs inputs);
   void append_entry(Cycle cycle, CycleInputs inputs, Cycle horizon, bool blocks_plant);
 
@@ -83,6 +86,8 @@ class InputSequencer {
   TimeNs callback_time_ns_ = 0;
   /// Those before whose cycle the plant must wait, in log order.
   std::deque<UncommittedEntry> uncommitted_entries_;
+  /// How long the oldest of them had waited at the last commit.
+  TimeNs last_commit_wait_ns_ = 0;
   /// The logged writes whose cycle the plant has not been permitted to compute.
   std::vector<WaitingWrite> waiting_writes_;
   bool has_ended_ = false;
