@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/file.h"
 
@@ -68,9 +67,16 @@ void remove_empty_directory(const fs::path& path) {
 }
 
 void clear_directory(const fs::path& path) {
-  const FileTree tree = list_tree(path);
-  for (const fs::path& file : tree.files) remove(path / file);
-  for (const fs::path& directory : std::views::reverse(tree.directories)) remove_empty_directory(path / directory);
+  if (!is_present(path)) return;
+  for (const fs::directory_entry& entry : std::vector(fs::directory_iterator(path), {})) {
+    if (entry.path().filename() == "lost+found") continue;
+    if (is_directory(entry.symlink_status())) {
+      clear_directory(entry);
+      remove_empty_directory(entry);
+    } else {
+      remove(entry.path());
+    }
+  }
 }
 
 }  // namespace peerex

@@ -29,7 +29,7 @@ void move_tree(const std::filesystem::path& source, const std::filesystem::path&
 /// Does nothing if `path` is missing, not empty, a symbolic link or a mount point.
 void remove_empty_directory(const std::filesystem::path& path);
 
-/// Deletes all that is below `path`, except the symbolic links to directories and the mount points, which it empties.
+/// Deletes all that is below `path`, except the mount points, which it empties. It follows no link below `path`.
 void clear_directory(const std::filesystem::path& path);
 
 }  // namespace peerex

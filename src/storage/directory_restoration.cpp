@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 /// Concurrent syncs share the device's cache flushes.
 constexpr int kThreadCount = 32;
 
-/// Deletes all but the directories and the regular files in `kept_paths`. A symbolic link to a directory counts as one.
+/// Deletes all but the directories and the regular files in `kept_paths`. It follows no symbolic link.
 /// Of the files with one inode it keeps only the first, because the archives' copies must be independent.
 void remove_other_files(const fs::path& directory, const std::set<fs::path>& kept_paths,
                         std::set<std::pair<dev_t, ino_t>>& kept_inodes) {
@@ -26,7 +26,7 @@ void remove_other_files(const fs::path& directory, const std::set<fs::path>& kep
     if (entry.path().filename() == "lost+found") continue;
     struct stat status {};
     check_system_call(lstat(entry.path().c_str(), &status), "cannot read the status of " + entry.path().string());
-    if (entry.is_directory() && !kept_paths.contains(entry)) {
+    if (S_ISDIR(status.st_mode) && !kept_paths.contains(entry)) {
       remove_other_files(entry, kept_paths, kept_inodes);
     } else if (!S_ISREG(status.st_mode) || !kept_paths.contains(entry) ||
                !kept_inodes.emplace(status.st_dev, status.st_ino).second) {

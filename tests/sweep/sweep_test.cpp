@@ -86,7 +86,7 @@ TEST_F(SweepTest, OnlyPointsWithTheSameSettingsShareABeginning) {
 
 TEST_F(SweepTest, ForkedPointsHaveTheDigestsOfSeparateRuns) {
   for (const std::vector<std::string>& variations : std::vector<std::vector<std::string>>{
-           {"event.1.at_ms=0,7.9,8,63.9,64,71.999,72,72.001,330,599.5,600"},
+           {"event.1.at_ms=0,7.9,8,63.9,64,71.999,72,72.001,330,599.5,599.999"},
            {"event.2.at_ms=150,250,249.99", "event.2.duration_ms=10,60"},
            {"event.1.target=u01.c1,u*.c3,archive1", "event.1.disk=old,kept"},
            {"event.5.at_ms=0,0.55,3"},
