@@ -158,6 +158,31 @@ def is_superseded_retry(attempt: Attempt, attempts: list[Attempt], premise: Prem
                for other in earlier)
 
 
+def list_lookups(unit: UnitHistory, recorded: list[Attempt]) -> list[Attempt]:
+    """Returns the unacknowledged attempts by which a gateway has closed an id that it had stored. After its notice, it
+    sends a declared retry, which can only find a binding if the id names no version."""
+    return [attempt for attempt in recorded
+            if attempt.reason in ("request_id_expired", "request_id_conflict")
+            and (attempt.request_id, round(attempt.sent_time)) in unit.run.declared_retries
+            and not attempt.request_id.startswith("px-")
+            and any((other.request_id, other.gateway) == (attempt.request_id, attempt.gateway)
+                    and other.reason == "abandoned" and other.replied_time <= attempt.sent_time for other in recorded)]
+
+
+def follows_expired_lookup(attempt: Attempt, lookups: list[Attempt], client_attempts: list[Attempt]) -> bool:
+    """Returns whether the id has expired after an attempt that its gateway had read late. The history lacks the time of
+    that attempt, so the clients' record must show that another request was acknowledged since."""
+    if attempt.reason != "request_id_expired" or not any(
+            (lookup.request_id, lookup.reason) == (attempt.request_id, attempt.reason)
+            and lookup.replied_time < attempt.replied_time for lookup in lookups):
+        return False
+    own = [other for other in client_attempts if other.request_id == attempt.request_id]
+    return bool(own) and any(
+        other.request_id != attempt.request_id and other.result == "acknowledged"
+        and other.replied_time > min(item.sent_time for item in own)
+        and other.sent_time < max(item.replied_time for item in own) for other in client_attempts)
+
+
 def list_driving_rows(unit: UnitHistory, start_us: float, end_us: float) -> list[Row]:
     """Returns the rows of the driving controllers, from the cycle before start_us until end_us."""
     def find_index(rows: list[Row], time_us: float) -> int:
@@ -267,10 +292,12 @@ def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[A
     unit_attempts = [attempt for attempt in client_attempts if attempt.unit == unit.name]
     # An IEC 104 execution must fail if the setpoint has changed since its selection.
     execution_values = {encode_value(attempt.value_pu) for attempt in unit_attempts if attempt.protocol == "iec104"}
+    lookups = list_lookups(unit, recorded)
     yield from check_progress(unit, premise, [
         attempt for attempt in recorded
-        if encode_value(attempt.value_pu) not in execution_values
-        or not is_execution_excused(unit, attempt, recorded, premise)])
+        if attempt not in lookups and not follows_expired_lookup(attempt, lookups, unit_attempts)
+        and (encode_value(attempt.value_pu) not in execution_values
+             or not is_execution_excused(unit, attempt, recorded, premise))])
     recorded = [attempt for attempt in recorded if attempt.reason != "abandoned"]
     yield from check_participation(unit, recorded)
     yield from check_recorded_replies(unit.run.setpoints, unit_attempts)

@@ -261,3 +261,14 @@ def test_altered_record_file_fails(unit, tmp_path, archives, alter_data):
     for path in unit.run.directory.glob(f"nodes/{archives}/records/u01_s1_*.dat"):
         path.write_bytes(alter_data(path.read_bytes()))
     assert list_failed_clauses(unit) == {"records.false_complete"}
+
+
+@pytest.mark.parametrize("has_notice, is_declared", [(True, True), (True, False), (False, True)])
+def test_only_a_declared_retry_after_a_notice_of_its_gateway_is_a_lookup(unit, has_notice, is_declared):
+    row = unit.run.setpoints[-1] | {"request_id": "stored", "value_pu": "1.003", "result": "unknown", "version": "0"}
+    if has_notice:
+        unit.run.setpoints.append(row | {"sent_us": "100000", "replied_us": "102000", "reason": "abandoned"})
+    unit.run.setpoints.append(row | {"sent_us": "110000", "replied_us": "115000", "reason": "request_id_expired"})
+    if is_declared:
+        unit.run.declared_retries.add(("stored", 110000))
+    assert ("setpoint.not_acknowledged" in list_failed_clauses(unit)) != (has_notice and is_declared)

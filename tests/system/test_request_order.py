@@ -13,7 +13,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
-from background import read_process_table
+from background import read_process_table, read_report
 from distributed_clients import advance_plant, connect_clients, wait_for_redundancy
 from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, has_stopped, prepare_hosts, read_log
 from program import PROGRAM, build_library, run_peerex, wait_until
@@ -149,6 +149,8 @@ def test_retry_of_an_attempt_that_was_read_after_a_pause_replaces_no_newer_setpo
         status, _ = plant.send_request(SETPOINT_PATH, OLD_REQUEST, retry_gateway_index)
         assert (status, plant.fetch_json(SETPOINT_PATH)["value_pu"]) == ((504, 0.99) if has_newer_setpoint
                                                                          else (200, 1.03))
+        subprocess.run([PROGRAM, "down", "--directory", plant.directory], timeout=TIMEOUT_S)
+        assert read_report(plant.directory)["promises"]["setpoint"]["verdict"] == "pass"
 
 
 @pytest.mark.parametrize("command", [("user", "remove", "ann"), ("user", "add", "bob"), ("fault", "crash", "u01.c1")],
