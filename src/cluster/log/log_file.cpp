@@ -10,7 +10,8 @@
 namespace peerex {
 namespace {
 
-/// Version 1 lacks LogRecord::branch_indices.
+/// Version 1 lacks LogRecord::branch_indices. A file has it while that loses nothing, because only release 0.4.0 can
+/// end a run that it has saved a checkpoint of, also after this release has refused that run.
 constexpr std::uint64_t kFormatVersion = 2;
 /// The file grows by its own size within these limits, in zeros. A sync that changes no size skips the file system's
 /// journal, and so does not wait for other files.
@@ -41,6 +42,35 @@ std::optional<ByteView> take_frame(ByteView& bytes) {
   return content;
 }
 
+/// Returns the indices that a record of version 1 stands for.
+BranchIndices derive_branch_indices(const LogHeader& header) {
+  return header.gap_index != 0 ? BranchIndices{header.gap_index} : BranchIndices();
+}
+
+LogRecord decode_record(ByteView content, std::uint64_t version) {
+  LogRecord record;
+  if (version == 1) {
+    load_state_bytes(content, record.header, record.suffix, record.is_whole);
+    record.branch_indices = derive_branch_indices(record.header);
+  } else {
+    load_state_bytes(content, record);
+  }
+  return record;
+}
+
+/// Returns the records in the first `size` bytes of a file of version 1, as frames of kFormatVersion.
+std::string convert_records(const std::filesystem::path& path, std::uint64_t size) {
+  const std::string text = read_file(path);
+  ByteView bytes = std::as_bytes(std::span(text));
+  std::string frames;
+  for (bool is_title = true; text.size() - bytes.size() < size; is_title = false) {
+    const std::optional<ByteView> content = take_frame(bytes);
+    if (!content) throw std::system_error(EIO, std::generic_category(), path.string() + " is damaged");
+    if (!is_title) append_frame(frames, save_state_bytes(decode_record(*content, 1)));
+  }
+  return frames;
+}
+
 }  // namespace
 
 LogRecord LogFile::load_records() const {
@@ -58,13 +88,7 @@ LogRecord LogFile::load_records() const {
 
   LogRecord sum;
   while (const std::optional<ByteView> content = take_frame(bytes)) {
-    LogRecord record;
-    if (version == 1) {
-      load_state_bytes(*content, record.header, record.suffix, record.is_whole);
-      if (record.header.gap_index != 0) record.branch_indices = {record.header.gap_index};
-    } else {
-      load_state_bytes(*content, record);
-    }
+    LogRecord record = decode_record(*content, version);
     if (record.is_whole) sum.suffix = {record.suffix.first_index, record.suffix.checksum};
     sum.header = record.header;
     sum.branch_indices = std::move(record.branch_indices);
@@ -86,17 +110,22 @@ void LogFile::store_record(const LogRecord& record) {
 
 void LogFile::write_record(const LogRecord& record) {
   std::string bytes;
-  if (record.is_whole) {
-    append_frame(bytes, save_state_bytes(kFormatVersion, identifier_));
+  const std::uint64_t min_version = record.branch_indices == derive_branch_indices(record.header) ? 1 : kFormatVersion;
+  const bool replaces_file = record.is_whole || min_version > version_;
+  if (replaces_file) {
+    append_frame(bytes, save_state_bytes(min_version, identifier_));
+    if (!record.is_whole) bytes += convert_records(path_, used_size_);
+    version_ = min_version;
     used_size_ = file_size_ = 0;
   }
-  append_frame(bytes, save_state_bytes(record));
+  append_frame(bytes, version_ == 1 ? save_state_bytes(record.header, record.suffix, record.is_whole)
+                                    : save_state_bytes(record));
   const std::uint64_t offset = std::exchange(used_size_, used_size_ + bytes.size());
   if (used_size_ > file_size_) {
     file_size_ = used_size_ + std::clamp(used_size_, kMinGrowthSize, kMaxGrowthSize);
     bytes.resize(file_size_ - offset);
   }
-  if (record.is_whole) {
+  if (replaces_file) {
     // The entries have the hashes of users' tokens.
     replace_file(path_, bytes, 0600);
     sync_directory(path_.parent_path());

@@ -27,6 +27,7 @@ class LogFile {
   std::uint64_t identifier_;
   VolatileChecksum checksum_;
   FileDescriptor file_;
+  std::uint64_t version_ = 0;
   std::uint64_t used_size_ = 0;
   std::uint64_t file_size_ = 0;
 };

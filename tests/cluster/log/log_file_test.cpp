@@ -86,6 +86,22 @@ TEST_F(LogFileTest, KeepsTheBranchIndicesAndOnlyItsOwnerMayReadIt) {
   EXPECT_EQ(status(path).permissions(), std::filesystem::perms(0600));
 }
 
+TEST_F(LogFileTest, HasVersion1UntilARecordNeedsVersion2) {
+  constexpr std::size_t kVersionOffset = 16;
+  file.store_record({{.gap_index = 7}, {8}, false, {7}});
+  EXPECT_EQ(read_file(path).at(kVersionOffset), 1);
+  EXPECT_THAT(file.load_records().branch_indices, ElementsAre(7));
+  file.store_record({{.gap_index = 8}, {8, 0, {"fourth"}}, false, {7}});
+  file.store_record({{.gap_index = 8}, {9, 0, {"fifth"}}, false, {8}});
+  EXPECT_EQ(read_file(path).at(kVersionOffset), 2);
+  EXPECT_THAT(file.load_records().suffix.entries, ElementsAre("first", "second", "third", "fourth", "fifth"));
+}
+
+TEST_F(LogFileTest, DamagedFileIsNotConvertedToVersion2) {
+  damage_entry("second");
+  EXPECT_THROW(file.store_record({{}, {8}, false, {3}}), std::system_error);
+}
+
 TEST_F(LogFileTest, Version1OpensWholeAndItsLostHostRefusesTheTruncatedLogOfTheOthers) {
   constexpr std::uint64_t kIdentifier = 0x7ccd7fc35a298fa5;
   const std::filesystem::path fixtures = PEEREX_SOURCE_DIRECTORY "/tests/system/fixtures/replication_version_1";
