@@ -40,7 +40,10 @@ std::size_t AuditState::apply_lines(std::string_view text) {
     }
     document_.merge_patch(patch);
   }
+  const std::size_t doubtful_count = doubtful_users_.size();
   remove_doubtful_users(text.substr(intact_size, size - intact_size));
+  // The next entry skips the id of the possible removal, so each later reader removes the same users.
+  if (doubtful_users_.size() > doubtful_count) ++last_id_;
   return size;
 }
 

@@ -133,6 +133,22 @@ TEST_F(AuditDamageTest, NoZeroedRangeRestoresAToken) {
   }
 }
 
+TEST_F(AuditDamageTest, EntryAfterAZeroedEndRestoresNoToken) {
+  const std::string text = write_log_of_release_0_4_0(0);
+  const std::size_t offset = text.rfind('\n', text.find("null")) + 1;
+  write_segment(text.substr(0, offset) + std::string(text.size() - offset, '\0'));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    log_.emplace(directory_);
+    append_entries(1);
+    close_log();
+    ASSERT_THAT(list_valid_tokens(), testing::IsEmpty());
+  }
+  log_.emplace(directory_);
+  add_user("ann");
+  close_log();
+  EXPECT_THAT(list_valid_tokens(), testing::ElementsAre("ann"));
+}
+
 TEST_F(AuditDamageTest, NoDamagedByteOfAHeaderHidesOrRepeatsAnEntry) {
   log_.emplace(directory_, AuditLogLimits{200, 100});
   for (int id = 1; id <= 20; ++id) {
