@@ -362,3 +362,65 @@ def test_host_whose_volume_is_missing_does_not_start_a_run_without_it(hosts):
     assert "the target of a symbolic link is missing" in read_log("a")
     check_all_hosts(hosts, token, expected)
     assert len(list(Path("b/nodes/archive1/records").glob("*.dat"))) == RECORDS_PER_TRIGGER
+
+
+def fill_and_stop_hosts(hosts):
+    start_all_hosts(hosts)
+    token = fill_plant("b")
+    expected = read_host_content(hosts, "b", token)
+    stop_plant(hosts)
+    return token, expected
+
+
+@pytest.mark.parametrize("path", ["nodes", "operator/audit"])
+@pytest.mark.parametrize("is_outdated", [False, True], ids=["empty", "outdated"])
+def test_host_whose_volume_lacks_the_last_run_does_not_start_the_next(hosts, path, is_outdated):
+    start_all_hosts(hosts)
+    stop_plant(hosts)
+    shutil.copytree(Path("a", path), "old_volume") if is_outdated else Path("old_volume").mkdir()
+    token, expected = fill_and_stop_hosts(hosts)
+    shutil.rmtree(Path("a", path))
+    Path("old_volume").rename(Path("a", path))
+    start_all_hosts(hosts)
+    check_all_hosts(hosts, token, expected)
+
+
+def test_hosts_that_all_lack_their_volumes_start_no_run(hosts):
+    token, expected = unpack_fixture("hosts_of_release_0_4_0")
+    for name in "abc":
+        Path(name, "nodes").rename(f"{name}.volume")
+        Path(name, "nodes").mkdir()
+    hosts.start_hosts(*"abc")
+    wait_until(lambda: any(process.poll() for process in hosts.processes.values()), TIMEOUT_S)
+    assert all("mount its volume" in read_log(name) for name, process in hosts.processes.items() if process.poll())
+    kill_all_hosts(hosts)
+    for name in "abc":
+        Path(f"{name}.volume").rename(Path(name, "nodes"))
+    start_all_hosts(hosts)
+    check_all_hosts(hosts, token, expected)
+
+
+def test_earlier_runs_share_the_records_of_archives_on_another_file_system(hosts):
+    unpack_fixture("hosts_of_release_0_4_0")
+    name = next(Path("a/nodes/archive1/records").glob("*.dat")).name
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume:
+        move_to_volumes([Path(host, "nodes") for host in "abc"], "link", volume)
+        for _ in range(3):
+            start_all_hosts(hosts)
+            stop_plant(hosts)
+    for host in "abc":
+        paths = [Path(host, run, "initial_state/nodes/archive1/records", name)
+                 for run in (".", "operator/previous", "operator/previous.2")]
+        assert len({path.stat().st_ino for path in paths}) == 1
+
+
+def test_plant_starts_with_an_unreadable_list_of_settled_records_and_keeps_it():
+    token, expected = unpack_fixture("plant_of_release_0_4_0")
+    path = Path("plant/operator/settled.bin")
+    path.unlink()
+    # Opening it fails with ELOOP, also for root.
+    path.symlink_to(path.name)
+    with start_plant(*TINY_PLANT) as plant:
+        check_content(read_content(f"http://127.0.0.1:{plant.http_port}", token), expected)
+        plant.run_command("down")
+    assert path.is_symlink()

@@ -97,7 +97,10 @@ void CheckpointStore::add_checkpoint(CheckpointInfo info, const fs::path& direct
     if (!is_same_file(directory / path, link_path)) sync_file(link_path);
     const StateBytes content = read_file_bytes(link_path);
     file = {path, compute_content_id(content), content.size()};
-    rename(link_path, get_file_path(file.id));
+    // Earlier runs keep links to the stored file, so replacing it at each start would keep one copy for each run.
+    const bool is_stored =
+        info.time_ns == -kNever && try_read_redundant_file(get_file_path(file.id)) == view_text(content);
+    if (!is_stored) rename(link_path, get_file_path(file.id));
   }
   install_manifest(std::move(manifest));
 }

@@ -146,9 +146,11 @@ class PlantHost {
     std::optional<RunEnd> end = read_run_end(directory_);
     // Until the first run has begun, the shares can start it again.
     if (!end && legacy_share_.is_preserved()) end.emplace();
+    const bool offers_disks =
+        end && !start_error_ && (changed_run_number_ != end->number || !has_peer_with_disks(*end));
     monitor_.update_report([&](ReplicaReport& report) {
       report.cycle_limit = std::max<Cycle>(marked_cycle_limit_, 1);
-      report.finished_run_number = end && !has_unreadable_disks_ ? end->number : 0;
+      report.finished_run_number = offers_disks ? end->number : 0;
       report.is_verdict_reported = end && end->is_reported;
     });
     // The checkpoints of a run that has ended here are of no use.
@@ -164,18 +166,40 @@ class PlantHost {
     const Epoch epoch = replication_.find_own_epoch(0);
     if (epoch == 0) return false;
     try {
-      if (end && !has_unreadable_disks_ && !may_have_later_run(*end)) {
-        return start_run(epoch, [&] {
-          return end->number == 0 ? legacy_share_.collect_shares() : RunSource{directory_, *end};
-        });
+      if (offers_disks && !may_have_later_run(*end)) {
+        return start_run(epoch,
+                         [&] { return end->number == 0 ? legacy_share_.collect_shares() : select_own_disks(*end); });
       }
     } catch (const std::filesystem::filesystem_error& error) {
-      if (!wait_until(timeout_ns_, [this] { return replication_.yield_station(0); })) throw;
       log_host_message(fmt::format("another host must start the run: {}", error.what()));
-      has_unreadable_disks_ = true;
+      start_error_ = std::current_exception();
+      return false;
     }
+    // The station can return from a host that has failed too.
+    const auto has_yielded = [&] { return replication_.yield_station(0) || replication_.find_own_epoch(0) != epoch; };
+    if (start_error_ && end && !may_have_later_run(*end) && !wait_until(timeout_ns_, has_yielded))
+      std::rethrow_exception(start_error_);
     replication_.yield_station(0);
     return false;
+  }
+
+  [[nodiscard]] bool has_peer_with_disks(const RunEnd& end) const {
+    return end.number != 0 && std::ranges::any_of(monitor_.list_live_reports(), [&](const auto& entry) {
+             return entry.first != self_ && entry.second.finished_run_number == end.number;
+           });
+  }
+
+  /// Returns nullopt if this host's disks have changed since `end`, and another host offers its own.
+  std::optional<RunSource> select_own_disks(const RunEnd& end) {
+    const std::optional<std::filesystem::path> path = find_changed_disk(directory_, end.disk_checksums);
+    if (!path) return RunSource{directory_, end};
+    const bool has_peer = has_peer_with_disks(end);
+    log_host_message(
+        fmt::format("{} has changed since run {} ended; {}", path->string(), end.number,
+                    has_peer ? "another host must start the run" : "no live host has that run's files unchanged"));
+    if (!has_peer) return RunSource{directory_, end};
+    changed_run_number_ = end.number;
+    return std::nullopt;
   }
 
   /// Returns false if the log shows that nothing has changed the disks since `end`.
@@ -335,7 +359,8 @@ class PlantHost {
       const Verdict verdict = add_gap_verdict(combine_verdicts(start.earlier_verdict, result.verdict), start.log_index);
       const TimingConfig& timing = start.scenario.plant.timing;
       mark_cycle_limit(directory_, timing.first_cycle + result.duration_ns / from_us(timing.cycle_us) + 1);
-      write_run_end(directory_, {start.number, replica.get_log_index(), verdict});
+      write_run_end(directory_,
+                    {start.number, replica.get_log_index(), verdict, false, compute_disk_checksums(directory_)});
       store_runs(start, executor, &result, verdict);
       try_write(options_, [this] { legacy_share_.remove_preserved_share(); });
       if (const std::set<BootId>& boots = replica.get_stopped_boots(); boots.contains(monitor_.get_boot_id()))
@@ -433,7 +458,10 @@ class PlantHost {
   bool has_rejected_checkpoint_ = false;
   std::optional<FinishedRun> finished_run_;
   bool is_log_confirmed_ = false;
-  bool has_unreadable_disks_ = false;
+  /// Why this host has failed to start a run.
+  std::exception_ptr start_error_;
+  /// The run since whose end this host's disks have changed, or 0.
+  std::uint64_t changed_run_number_ = 0;
   std::stop_source exit_request_;
 
   HostNetwork network_;

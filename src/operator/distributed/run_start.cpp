@@ -171,7 +171,7 @@ std::optional<RunEnd> read_run_end(const PlantDirectory& directory) {
   const json document = read_document(get_end_path(directory));
   if (!document.contains("number")) return std::nullopt;
   return {{document["number"], document.at("log_index"), parse_verdict(document.at("verdict")),
-           document.at("is_reported")}};
+           document.at("is_reported"), document.value("disk_checksums", DiskChecksums())}};
 }
 
 void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
@@ -183,11 +183,9 @@ void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
   for (const fs::path& path : list_durable_state_files(directory)) sync_file(path);
   if (exists(directory.get_audit_directory())) sync_directory(directory.get_audit_directory());
   sync_directory(directory.get_state_directory());
-  const json document{{"format_version", kFormatVersion},
-                      {"number", end.number},
-                      {"log_index", end.log_index},
-                      {"verdict", get_name(end.verdict)},
-                      {"is_reported", end.is_reported}};
+  const json document{{"format_version", kFormatVersion}, {"number", end.number},
+                      {"log_index", end.log_index},       {"verdict", get_name(end.verdict)},
+                      {"is_reported", end.is_reported},   {"disk_checksums", end.disk_checksums}};
   replace_file_durably(get_end_path(directory), document.dump(1) + '\n');
 }
 
@@ -197,6 +195,11 @@ void prepare_run_start(const PlantDirectory& directory, const PlantDirectory& so
   const auto traffic_checksums = compute_traffic_checksums(scenario);
   keep_previous_run(directory, false);
   clear_run_directory(directory.get_path(), ExistingRun::kKeepNodeData);
+  // After ENOSPC, the host needs the space of the partial copy to follow another host.
+  const std::shared_ptr<void> remove_partial_copy(nullptr, [&, count = std::uncaught_exceptions()](void*) {
+    std::error_code error;
+    if (std::uncaught_exceptions() > count) remove_all(get_initial_state(directory).get_path(), error);
+  });
   scenario.plant.identifier = find_plant_identifier(source, scenario.plant.layout);
   prepare_scenario(source, std::max(cycle_limit, read_marked_cycle_limit(source, scenario.plant)), scenario, options);
   if (scenario.plant.has_used_disks) copy_node_disks(source, get_initial_state(directory));

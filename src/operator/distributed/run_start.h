@@ -3,6 +3,7 @@
 #include "checker/result.h"
 #include "cluster/replication/checkpoint_store.h"
 #include "cluster/replication/replication.h"
+#include "operator/distributed/disk_checksums.h"
 #include "operator/plant/plant_directory.h"
 #include "simulator/runner/runner.h"
 
@@ -33,6 +34,7 @@ struct RunEnd {
   Verdict verdict = Verdict::kNotExercised;
   /// `down` has reported the verdict.
   bool is_reported = false;
+  DiskChecksums disk_checksums;
 };
 
 /// Returns whether the directory has ever been given a replicated run's files.
