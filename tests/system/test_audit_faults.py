@@ -77,6 +77,46 @@ def test_down_reports_the_entries_that_the_disk_still_refuses(volume):
     assert "2 entries of the audit log could not be stored" in output and "No space left" in output
 
 
+@pytest.mark.parametrize("returns_before_down", [False, True])
+def test_plant_starts_without_its_audit_volume_and_overwrites_nothing(returns_before_down):
+    with start_plant(*SMALL_PLANT) as plant:
+        token = add_user("plant", "ann", "viewer")
+        plant.run_command("down")
+    Path("plant/operator/audit").rename("absent")
+    Path("plant/operator/audit").symlink_to(Path("mounted").resolve())
+    with start_plant("--jobs", 1) as plant:
+        plant.run_command("setpoint", "u01", 1.001)
+        assert "symbolic link is missing" in plant.fetch_json("status")["audit_error"]
+        assert "could not be read" in plant.run_command("user", "remove", "ann", expected_status=2).stderr
+        if returns_before_down:
+            Path("absent").rename("mounted")
+            plant.run_command("down")
+        else:
+            assert "1 entries of the audit log could not" in plant.run_command("down", expected_status=3).stdout
+            Path("absent").rename("mounted")
+    with start_plant("--jobs", 1) as plant:
+        assert list_actions(plant) == ["user_add"] + ["setpoint"] * returns_before_down
+        assert connect_client(plant, token).send_request("session")[0] == 200
+
+
+def test_log_of_a_volume_that_is_mounted_late_is_not_overwritten():
+    with start_plant(*SMALL_PLANT) as plant:
+        add_user("plant", "ann", "viewer")
+        plant.run_command("down")
+    path = Path("plant/operator/audit")
+    path.rename("unmounted")
+    path.symlink_to(Path("mount_point").resolve())
+    Path("mount_point").mkdir()
+    with start_plant("--jobs", 1) as plant:
+        assert plant.send_request("faults", LATE_FAULT)[0] == 200
+        Path("link").symlink_to(Path("unmounted").resolve())
+        Path("link").replace(path)
+        wait_until(lambda: "another log" in (plant.fetch_json("status")["audit_error"] or ""), TIMEOUT_S)
+        plant.run_command("down")
+    with start_plant("--jobs", 1) as plant:
+        assert list_actions(plant) == ["user_add"]
+
+
 def test_plant_and_gateways_serve_while_the_volume_hangs(volume):
     with ThreadPoolExecutor(8) as executor, start_plant(*SMALL_PLANT) as plant:
         client = connect_client(plant, add_user("plant", "ann", "operator"))

@@ -14,11 +14,57 @@ namespace {
 constexpr std::size_t kMaxBufferedSegmentCount = 3;
 constexpr std::chrono::seconds kStallTimeout{3};
 
+std::string describe_loss(std::size_t entry_count, const std::string& error) {
+  return fmt::format(
+      "{} entries of the audit log could not be stored, with any change of a user or acknowledgement among them: {}",
+      entry_count, error);
+}
+
 }  // namespace
 
 AuditLog::AuditLog(PlantDirectory directory, AuditLogLimits limits, bool is_replicated)
     : directory_(std::move(directory)), limits_(limits) {
   if (is_replicated) verifier_.emplace(directory_);
+  open_files();
+  if (open_error_.empty()) return;
+  print_diagnostic("peerex: warning: the audit log is only in memory, and has no users: {}\n", open_error_);
+}
+
+void AuditLog::retry_open() {
+  if (open_error_.empty()) return;
+  const std::uint64_t entry_count = state_.get_last_id();
+  try {
+    open_files();
+  } catch (const std::runtime_error& error) {
+    open_error_ = error.what();
+  }
+  if (!open_error_.empty()) {
+    // sync_lines() reports the number of entries.
+    state_ = {};
+    state_.apply_lines(format_audit_line({{"id", entry_count}}, nullptr));
+    return;
+  }
+  const std::uint64_t id_offset = state_.get_last_id();
+  for (auto& [entry, patch] : std::exchange(waiting_entries_, {})) {
+    entry["id"] = entry["id"].get<std::uint64_t>() + id_offset;
+    append_entry(std::move(entry), patch);
+  }
+  if (state_.get_last_id() == id_offset + entry_count) return;
+  // The gap in the ids shows the dropped entries.
+  state_.apply_lines(format_audit_line({{"id", id_offset + entry_count}}, nullptr));
+  start_segment();
+}
+
+void AuditLog::open_files() {
+  try {
+    std::ignore = list_audit_segments(directory_);
+  } catch (const std::filesystem::filesystem_error& error) {
+    if (is_replicated()) throw;
+    open_error_ = error.what();
+    return;
+  }
+  open_error_.clear();
+  state_ = {};
   restrict_audit_permissions(directory_);
   state_.read_changes(directory_);
   if (state_.get_damaged_count() > 0) {
@@ -55,6 +101,7 @@ AuditWriter& AuditLog::get_writer() {
 }
 
 bool AuditLog::write_lines(std::chrono::milliseconds timeout) {
+  if (!open_error_.empty()) return false;
   end_dropping();
   return get_writer().wait_until_written(timeout) && dropped_count_ == 0;
 }
@@ -64,6 +111,12 @@ bool AuditLog::is_buffer_full() {
 }
 
 std::uint64_t AuditLog::append_entry(nlohmann::json entry, const nlohmann::json& patch, std::size_t padding_size) {
+  if (!open_error_.empty()) {
+    entry.emplace("id", state_.get_last_id() + 1);
+    waiting_size_ += state_.apply_lines(format_audit_line(entry, patch));
+    if (waiting_size_ <= kMaxBufferedSegmentCount * limits_.segment_bytes) waiting_entries_.emplace_back(entry, patch);
+    return entry["id"];
+  }
   // A disk that is only slow loses nothing. After a failure, the host of a replicated log stops.
   if (is_buffer_full() && (is_replicated() || get_error().empty()))
     get_writer().wait_until_synced(is_replicated() ? std::chrono::hours(1) : kStallTimeout);
@@ -94,12 +147,14 @@ void AuditLog::start_segment() {
 }
 
 void AuditLog::call_when_durable(AuditWriter::Callback callback) {
+  if (!open_error_.empty()) return callback(open_error_);
   end_dropping();
   if (dropped_count_ > 0) return callback("the audit log's buffer is full: " + get_error());
   get_writer().call_when_durable(std::move(callback), get_max_client_connection_count() / 2);
 }
 
 std::string AuditLog::sync_lines() {
+  if (!open_error_.empty()) return state_.get_last_id() > 0 ? describe_loss(state_.get_last_id(), open_error_) : "";
   std::string error = get_writer().sync_text();
   if (error.empty() && dropped_count_ > 0) {
     end_dropping();
@@ -112,10 +167,7 @@ std::string AuditLog::sync_lines() {
     if (!line.is_header()) ids.insert(line.id);
   }
   if (ids.empty() && dropped_count_ == 0) return {};
-  return fmt::format(
-      "{} entries of the audit log could not be stored, with any change of a user or acknowledgement "
-      "among them: {}",
-      ids.size() + dropped_count_, error);
+  return describe_loss(ids.size() + dropped_count_, error);
 }
 
 std::string AuditLog::get_error() const {

@@ -19,7 +19,12 @@ class AuditLog {
  public:
   /// Requires the directory's lock. Throws std::system_error if the log cannot be read. `is_replicated`: the log must
   /// equal that of the other hosts, so it waits for the disk instead of dropping lines, and verifies closed segments.
+  /// If the directory of any other log cannot be listed, its entries wait in memory; see get_open_error().
   explicit AuditLog(PlantDirectory directory, AuditLogLimits limits = {}, bool is_replicated = false);
+
+  /// If the directory could not be listed and now can, reads the files and appends the waiting entries. These get new
+  /// ids, so no caller may still hold one.
+  void retry_open();
 
   /// Starts the writer, so call it first before any thread is pinned. Returns whether the files have every line; see
   /// AuditWriter::wait_until_written().
@@ -36,7 +41,9 @@ class AuditLog {
   [[nodiscard]] const AuditState& get_state() const { return state_; }
   [[nodiscard]] bool is_replicated() const { return verifier_.has_value(); }
   /// Empty unless lines are only in memory because the disk refuses them.
-  [[nodiscard]] std::string get_write_error() const { return writer_ ? writer_->get_error() : ""; }
+  [[nodiscard]] std::string get_write_error() const { return writer_ ? writer_->get_error() : open_error_; }
+  /// Unless this is empty, the state lacks what the files have, and no file is written.
+  [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
   /// As get_write_error(), and also describes a disk that does not answer.
   [[nodiscard]] std::string get_error() const;
   [[nodiscard]] std::uint64_t get_segment_number() const { return segment_number_; }
@@ -53,6 +60,7 @@ class AuditLog {
   void load(StateReader& archive);
 
  private:
+  void open_files();
   AuditWriter& get_writer();
   [[nodiscard]] bool is_buffer_full();
   void start_segment();
@@ -67,6 +75,10 @@ class AuditLog {
   std::set<std::uint64_t> closed_numbers_;
   /// The entries that have lost a line since the newest header.
   std::size_t dropped_count_ = 0;
+  std::string open_error_;
+  /// The entries and patches since open_error_ was set, and the size of their lines, including dropped ones.
+  std::vector<std::pair<nlohmann::json, nlohmann::json>> waiting_entries_;
+  std::size_t waiting_size_ = 0;
   std::optional<SegmentVerifier> verifier_;
   std::optional<AuditWriter> writer_;
 };

@@ -186,6 +186,8 @@ void AuditWriter::open_segment(Lock& lock, Segment& segment) {
   const std::size_t size = replaces_file ? text.size() : segment.written_size;
   segment.file = call_unlocked(lock, [&] {
     create_directories(directory_.get_audit_directory());
+    // The other hosts have a replicated log, so it replaces any files.
+    if (verifier_ == nullptr) reject_foreign_directory(number, text);
     const std::uint64_t first_number = number - std::min(number, segment_count_ - 1);
     if (verifier_ != nullptr) verifier_->remove_segments_before(first_number);
     for (const std::uint64_t other : list_audit_segments(directory_)) {
@@ -204,6 +206,22 @@ void AuditWriter::open_segment(Lock& lock, Segment& segment) {
   segment.reserved_size = size + 2 * kReserveBytes;
   segment.has_durable_name = false;
   if (replaces_file) ++get_audit_progress().state_revision;
+}
+
+void AuditWriter::reject_foreign_directory(std::uint64_t number, std::string_view text) {
+  const std::filesystem::path path = directory_.get_audit_directory();
+  struct stat status {};
+  check_system_call(stat(path.c_str(), &status), "cannot read the status of " + path.string());
+  const std::pair<std::uint64_t, std::uint64_t> id(status.st_dev, status.st_ino);
+  if (directory_id_ && id != *directory_id_) {
+    const std::vector<std::uint64_t> numbers = list_audit_segments(directory_);
+    // A copy of this log ends with a prefix of its segment.
+    if (!numbers.empty() && (numbers.back() != number || !text.starts_with(read_audit_segment(directory_, number)))) {
+      throw std::system_error(EEXIST, std::generic_category(),
+                              path.string() + " has been replaced by another log; restart the plant to use that");
+    }
+  }
+  directory_id_ = id;
 }
 
 bool AuditWriter::has_sync_work() const {

@@ -72,6 +72,9 @@ class AuditWriter {
   void run_writes(const std::stop_token& stop);
   void write_segment(Lock& lock, Segment& segment);
   void open_segment(Lock& lock, Segment& segment);
+  /// Throws if the directory has been replaced by one with another log, as by a late mount. `text` is that of the
+  /// segment `number`.
+  void reject_foreign_directory(std::uint64_t number, std::string_view text);
   void run_syncs(const std::stop_token& stop);
   void sync_segment(Lock& lock, Segment& segment);
   void verify_segment(Lock& lock, Segment& segment);
@@ -85,6 +88,8 @@ class AuditWriter {
 
   PlantDirectory directory_;
   std::uint64_t segment_count_;
+  /// The device and inode of the directory of the last opened segment. Only the write thread uses it.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> directory_id_;
   SegmentVerifier* verifier_;
   mutable std::mutex mutex_;
   std::condition_variable_any write_signal_;

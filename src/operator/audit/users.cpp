@@ -49,6 +49,8 @@ bool is_revoked(const AuditState& state, const std::string& name, const std::str
 }
 
 void change_user(AuditLog& log, const json& request, json entry) {
+  if (!log.get_open_error().empty())
+    throw InputError("the users could not be read; repair that and restart the plant: {}", log.get_open_error());
   const json& users = log.get_state().get_users();
   const std::string name = request.at("name");
   const bool is_addition = request.contains("role");

@@ -130,6 +130,7 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
   }
   state_.cycle_limit = ended_cycle_limit_;
   state_.exit_status = get_exit_status(verdict);
+  audit_log.retry_open();
   if (const std::string error = audit_log.sync_lines(); !error.empty()) {
     print_diagnostic("WARNING: {}\n", error);
     text += fmt::format("WARNING: {}\n", error);

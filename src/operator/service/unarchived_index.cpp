@@ -3,6 +3,7 @@
 #include <bit>
 #include <charconv>
 
+#include "core/diagnostic.h"
 #include "core/file.h"
 #include "nodes/archive/catalog.h"
 
@@ -25,8 +26,15 @@ UnarchivedIndex::UnarchivedIndex(const PlantDirectory& directory, const PlantCon
       settled_path_(directory.get_settled_records_path()),
       layout_(plant.layout),
       widest_layout_(get_widest_layout(layout_)),
-      retention_count_(plant.recorder.retention_count),
-      stored_records_(read_settled_records(settled_path_, widest_layout_)) {
+      retention_count_(plant.recorder.retention_count) {
+  try {
+    stored_records_ = read_settled_records(settled_path_, widest_layout_);
+  } catch (const std::system_error& error) {
+    print_diagnostic("peerex: warning: {}; until it is readable or deleted, no start reports erased records\n",
+                     error.what());
+    // A later start can still use the file's entries.
+    settled_path_.clear();
+  }
   for (const CatalogEntry& entry : decode_entries(exists(path_) ? read_file(path_) : "", widest_layout_))
     unarchived_records_.emplace(get_record(entry.key), entry.reason);
   std::array<NewestCycles, kMaxArchiveCount> newest_cycles;
@@ -171,6 +179,7 @@ void UnarchivedIndex::write_changes() {
     replace_file_durably(path_, content);
     has_changed_ = false;
   }
+  if (settled_path_.empty()) return;
   // An erased record leaves this file only after it has entered the other.
   if (const std::vector<SettledRecord>& records = list_retained_records(); records != stored_records_) {
     write_settled_records(settled_path_, records);
