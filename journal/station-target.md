@@ -45,3 +45,17 @@ So the gateway's step links the parts. A station request therefore still has one
 
 `tests/audit/test_station_record.py` mixes station and unit requests, retries and reused ids under cuts, and checks each unit's setpoint and the target as registers.
 All three of its seeds fail on release 0.4.0. With the fix, 40 further seeds with 2,107 requests gave no violation.
+
+## When a setpoint becomes the target
+
+The first design raised the target with each stored setpoint. A model tester showed that a controller which later discards its setpoint kept that target, and spread it.
+Only the chosen option was built.
+
+| Option | Result |
+|---|---|
+| Lower the target when the setpoint is discarded | A gateway can have heard it already, and a second field would have to be stored |
+| Raise it with the commit mark | A setpoint that the next one replaces at once is acknowledged without a mark |
+| Raise it with one witness | One controller and one bridge that are cut off together would set it |
+| **Raise it once three controllers have the setpoint, or a run of witnesses** | Chosen. That is one cycle after the write. Until then the stored setpoint is its durable copy |
+
+By reading, a cut-off controller with a run of its own bridges still sets it; in four such runs, release 0.4.0 moved the bus in the same way. Ruling that out would leave a unit with two controllers without its target.

@@ -57,6 +57,20 @@ def test_target_in_the_stores_of_release_0_4_0_outlasts_its_unit_and_a_restart()
         assert "Verdict: pass" in plant.run_command("down").stdout
 
 
+@pytest.mark.parametrize("limit, mode, value_pu", [("setpoint_max_pu=1.02", "bus_voltage", 1.025),
+                                                   ("reactive_setpoint_max_pu=0.1", "station_reactive_power", 0.15)])
+def test_plant_restarts_with_a_target_beyond_the_limits_of_a_unit_that_follows_it(limit, mode, value_pu):
+    arguments = [*FAST_PLANT, "--set", f"unit.u02.regulator.{limit}"]
+    with start_plant(*arguments) as plant:
+        send_acknowledged(plant, PATH, make_target(1.0))
+        send_acknowledged(plant, "units/u01/setpoint", {"mode": mode, "value_pu": value_pu})
+        plant.kill_processes()
+    with start_plant(*arguments, "--set", "operators.rate_per_s=100") as plant:
+        plant.wait_for_time(500)
+        station = fetch_current_station(plant)
+        assert (station["value_pu"], station["units"]) == (value_pu, ["u01", "u02"])
+
+
 def test_retry_of_a_generated_id_is_declared():
     with start_plant(*FAST_PLANT) as plant:
         plant.inject_fault("crash", "gateway2")

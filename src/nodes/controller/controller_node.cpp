@@ -30,6 +30,25 @@ PeerState select_boot_state(const SetpointStore& store, const UnitConfig& config
   return make_boot_state(header, controller_index);
 }
 
+/// Returns whether the unit has adopted `setpoint`, which a driving `replica` has or had in the previous cycle. A
+/// minority can discard its setpoint when it rejoins, whereas the station's target is never lowered.
+bool is_adopted_by_unit(const Setpoint& setpoint, const Replica& replica, const ReplicaInput& input) {
+  const auto has_setpoint = [&](const PeerState* peer) { return peer->target == setpoint; };
+  return 1 + std::ranges::count_if(input.driving_peers, has_setpoint) >= kQuorumSize ||
+         replica.get_witnessed_version() == setpoint.version;
+}
+
+/// Makes an adopted setpoint in a joint mode the station's target. Call it before the gateways' writes, so that the
+/// header of a setpoint that replaces it has the target.
+void store_adopted_target(const Replica& replica, const ReplicaInput& input, SetpointStore& store) {
+  const auto add_if_adopted = [&](const Setpoint& setpoint) {
+    if (is_joint(setpoint.mode) && is_adopted_by_unit(setpoint, replica, input)) [[unlikely]]
+      store.add_station_target(setpoint);
+  };
+  if (store.get_setpoint()) add_if_adopted(*store.get_setpoint());
+  add_if_adopted(replica.get_setpoint());
+}
+
 }  // namespace
 
 ControllerNode::ControllerNode(const BootContext& context)
@@ -88,16 +107,17 @@ void ControllerNode::step(const StepInput& input, std::span<const StorageComplet
   replica_input.has_current_sample = selected && (!replica_input.has_old_samples || sensors_.has_sample(input.cycle));
 
   const bool is_in_joint_mode = is_joint(replica_.get_setpoint().mode);
+  const Setpoint known_target = store_.get_header().station_target;
   if (is_in_joint_mode) [[unlikely]] {
-    const Setpoint known_target = store_.get_header().station_target;
     replica_input.order = orders_.read_order(core_.get_participant(), known_target);
     if (replica_input.order != nullptr) store_.add_station_target(replica_input.order->target);
-    if (!have_equal_content(known_target, store_.get_header().station_target)) core_.request_status();
   }
 
   stamps_.compare_stamps(core_.get_participant(), state, replica_input);
   replica_.begin_cycle(replica_input);
+  if (state.is_driving()) store_adopted_target(replica_, replica_input, store_);
   server_.serve_frames();
+  if (!have_equal_content(known_target, store_.get_header().station_target)) core_.request_status();
   if (replica_.update_durability(replica_input, store_.get_synced_version())) store_.mark_committed();
   const std::optional<RegulatorOutput> result = replica_.regulate(replica_input);
   if (is_in_joint_mode && result) [[unlikely]]

@@ -11,6 +11,14 @@ using Phase = BindingCatchUp::Phase;
 /// Covers a peer's discovery, a turn of each key range, and a sync.
 int get_catch_up_timeout_cycles(const TimingConfig& timing) { return 16 + 2 * get_round_trip_cycles(timing); }
 
+/// Stores the targets of this step's messages that have no order; see JointOrderMessage::status_cycle.
+void store_announced_targets(const Participant& participant, SetpointStore& store) {
+  Reader<JointOrderMessage>(participant).for_each([&](const JointOrderMessage& message, const MessageInfo&) {
+    if (message.poll_number == JointOrderMessage::kPollNumber && message.status_cycle == kNoCycle)
+      store.add_station_target(message.order.target);
+  });
+}
+
 }  // namespace
 
 SetpointServer::SetpointServer(const BootContext& context, NodeCore& core, Replica& replica, SetpointStore& store,
@@ -79,7 +87,8 @@ void SetpointServer::advance_recovery() {
 }
 
 void SetpointServer::apply_poll(const SetpointPoll& poll, const MessageInfo& info) {
-  if (poll.poll_number == JointOrderMessage::kPollNumber) return;
+  if (poll.poll_number == JointOrderMessage::kPollNumber)
+    return store_announced_targets(core_->get_participant(), *store_);
   if (!replica_->is_write_gap()) apply_write(poll, info);
   if (bindings_->catch_up.get_phase() == Phase::kReadingEpochs) return;
   for (const Binding& proposal : decode_items<SetpointPoll>(info.tail)) {

@@ -29,7 +29,6 @@ SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk
 void SetpointStore::change_setpoint(const Setpoint& setpoint) {
   header_.is_committed &= header_.setpoint == setpoint;
   header_.setpoint = setpoint;
-  raise_station_target(header_.station_target, setpoint);
   synced_version_ = std::min(synced_version_, setpoint.version);
   is_header_changed_ = true;
 }

@@ -109,8 +109,10 @@ bool GatewayNode::enqueue_request(const ClientRequest& request, bool is_valid, s
   if (!queue.add_request(request, now_, is_valid, wait_cycles, highest_version,
                          named_version.value_or(RequestQueue::kUnknownVersion)))
     return false;
+  // Without a backlog, the unit reports a binding that the log lacks before the other parts write.
   const bool may_be_bound =
-      request_ids_.get_log().find_record(make_record_key(request.unit, request.request_key)) != nullptr;
+      request_ids_.get_log().find_record(make_record_key(request.unit, request.request_key)) != nullptr ||
+      (queue.has_backlog() && !request_ids_.is_log_current());
   if (is_valid) station_requests_.add_part(request, may_be_bound);
   return true;
 }

@@ -1,6 +1,7 @@
 #include "nodes/gateway/joint_order_sender.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/unit_ids.h"
 
@@ -25,6 +26,18 @@ double compute_median(const StatusList& statuses, float Sample::*member) {
   return values.empty() ? NAN : (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
 }
 
+/// Returns whether a controller of `unit` that is not silent reports an older target with another mode or value.
+bool lacks_station_target(const PlantMonitor& monitor, const Layout& layout, UnitId unit) {
+  return std::ranges::any_of(std::views::iota(0, int{kControllersPerUnit}), [&](int index) {
+    const NodeId node = layout.get_node(NodeRole::kController, unit, index);
+    const NodeStatus* const status = monitor.find_status(node);
+    if (status == nullptr || monitor.is_silent(node)) return false;
+    return status->detail.size() != sizeof(ControllerStatusDetail) ||
+           !have_equal_content(load_value<ControllerStatusDetail>(status->detail.data()).station_target,
+                               monitor.get_station_target());
+  });
+}
+
 }  // namespace
 
 JointOrderSender::JointOrderSender(const BootContext& context, Participant& participant, const PlantMonitor& monitor)
@@ -46,7 +59,15 @@ void JointOrderSender::step(std::int64_t now) {
   std::vector<std::optional<Cycle>> status_cycles(layout_.unit_count);
   units.reserve(layout_.unit_count);
   for (const UnitId unit : get_unit_ids(layout_)) units.push_back(summarize_unit(unit, status_cycles[unit]));
-  const std::optional<JointOrder> order = coordinator_.compute_order(units, monitor_.get_station_target());
+  const Setpoint& station_target = monitor_.get_station_target();
+  std::vector<std::uint64_t> versions(layout_.unit_count);
+  for (const UnitId unit : get_unit_ids(layout_)) {
+    // The newest setpoint of a unit can be that of a minority, so it must not raise the target.
+    versions[unit] = std::exchange(units[unit].setpoint.version, 0);
+    if (is_periodic && !is_joint(units[unit].setpoint.mode) && lacks_station_target(monitor_, layout_, unit))
+      Writer<JointOrderMessage>(participant_).write({.order = {station_target}}, {.unit = unit});
+  }
+  const std::optional<JointOrder> order = coordinator_.compute_order(units, station_target);
   if (!order) return;
   const Setpoint target{.value_pu = order->target.value_pu, .mode = order->target.mode};
   const bool is_new_target = std::exchange(target_, target) != target;
@@ -54,9 +75,8 @@ void JointOrderSender::step(std::int64_t now) {
                                                return cycle.has_value();
                                              })};
   for (const UnitId unit : get_unit_ids(layout_)) {
-    const Setpoint& setpoint = units[unit].setpoint;
-    if (!is_joint(setpoint.mode)) continue;
-    const bool is_new_version = std::exchange(ordered_versions_[unit], setpoint.version) != setpoint.version;
+    if (!is_joint(units[unit].setpoint.mode)) continue;
+    const bool is_new_version = std::exchange(ordered_versions_[unit], versions[unit]) != versions[unit];
     message.status_cycle = *status_cycles[unit];
     if (is_periodic || is_new_target || is_new_version)
       Writer<JointOrderMessage>(participant_).write(message, {.unit = unit});

@@ -102,7 +102,8 @@ std::int64_t PlantMonitor::find_publication_time(const MessageInfo& info, Cycle 
 
 void PlantMonitor::add_reply(NodeId controller, Cycle cycle, const SetpointReply& reply) {
   if (versions_.add_reply(controller, cycle, reply)) ++view_revision_;
-  if (reply.is_driving != 0) add_station_target(reply.setpoint);
+  // A controller can discard a setpoint that the bridges have not witnessed.
+  if (reply.is_driving != 0 && reply.witnessed_version == reply.setpoint.version) add_station_target(reply.setpoint);
   if (!is_measuring_offset_) return;
   // The reply was published after its poll, whatever delayed either of them.
   measured_offsets_[controller] = cycle - reply.poll_number;

@@ -96,8 +96,7 @@ void RequestIdExchange::receive_records(const AlarmMessage& message, const Messa
 }
 
 bool RequestIdExchange::poll_lookup(std::uint64_t key) {
-  const bool has_copied_log = state_.is_peer_end_known && state_.recent_range.is_empty() && state_.old_range.is_empty();
-  return !has_copied_log && !poll_first_attempt(key).has_value();
+  return !has_copied_log() && !poll_first_attempt(key).has_value();
 }
 
 std::optional<bool> RequestIdExchange::poll_first_attempt(std::uint64_t key) {

@@ -34,6 +34,10 @@ class RequestIdExchange {
   /// Returns whether the peer has confirmed, by such a lookup, that the first attempt of `key` is unanswered there.
   /// Returns nullopt while the lookup should be waited for.
   [[nodiscard]] std::optional<bool> poll_first_attempt(std::uint64_t key);
+  /// Returns whether the log has the peer's records, except for those in transit.
+  [[nodiscard]] bool is_log_current() const {
+    return !has_peer_ || (has_copied_log() && state_.now <= state_.presence_end_time);
+  }
   /// Makes the next call for `key` ask the peer again, if that has confirmed an unanswered attempt.
   void discard_confirmation(std::uint64_t key);
 
@@ -79,6 +83,9 @@ class RequestIdExchange {
     std::map<std::uint64_t, Lookup> lookups;
   };
 
+  [[nodiscard]] bool has_copied_log() const {
+    return state_.is_peer_end_known && state_.recent_range.is_empty() && state_.old_range.is_empty();
+  }
   void receive_message(const AlarmMessage& message, const MessageInfo& info);
   void receive_log_end(std::uint64_t end, std::uint64_t incarnation);
   void receive_records(const AlarmMessage& message, const MessageInfo& info);

@@ -46,6 +46,7 @@ class RequestIdTracker {
   /// See RequestIdExchange::send_frames().
   void send_frames();
   [[nodiscard]] const RequestIdLog& get_log() const { return log_; }
+  [[nodiscard]] bool is_log_current() const { return exchange_.is_log_current(); }
 
   template <typename Archive>
   void serialize(Archive& archive) {

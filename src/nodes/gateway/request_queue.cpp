@@ -19,6 +19,8 @@ constexpr std::uint64_t kMaxTimeRound = std::uint64_t{1} << (kRoundBitCount - 1)
 constexpr std::uint64_t kMaxVersionSkip = std::uint64_t{1} << 24;
 /// So many requests begin in one cycle that their versions do not run ahead of plant time.
 constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
+/// The other rounds remain for the head of the queue.
+constexpr std::size_t kMaxEarlyLookupCount = kMaxProposalsPerPoll / 2;
 /// A shorter gap between two steps is jitter or a backlog. In a slow plant, a client can give up during a longer one.
 constexpr std::int64_t kMinPauseCycles = 10;
 /// The cycles of a unit and of a gateway begin at different instants.
@@ -33,6 +35,14 @@ ClientReply make_reply(const ClientRequest& request, std::uint64_t version, Setp
 bool has_content(const Binding& binding, const ClientRequest& request) {
   const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
   return binding.content_hash == content_hash || binding.content_hash == mark_skipped(content_hash);
+}
+
+bool has_lookup_result(const BindingProposer& proposer, const ClientRequest& request) {
+  return proposer.has_quorum() && (!may_be_retry(request.kind) || proposer.are_promises_conclusive());
+}
+
+bool has_conflict(const BindingProposer& proposer, const ClientRequest& request) {
+  return proposer.is_bound() && !has_content(proposer.get_highest_binding(), request);
 }
 
 /// Returns the result of a request whose id has the binding `chosen`, which is for another mode or value.
@@ -148,7 +158,8 @@ RequestQueue::Poll RequestQueue::advance_requests(const StepContext& context, st
   for (Attempt& attempt : attempts_)
     attempt.extension_cycles = std::max(attempt.extension_cycles, 2 * context.queueing_cycles);
   finish_attempts(context, results);
-  start_attempts(now, context.clock_cycle);
+  start_early_lookups(context);
+  start_attempts(context);
   Poll poll{{.poll_number = now}, {}};
   for (Round& round : rounds_) {
     retry_round(round, now, context.clock_cycle);
@@ -189,22 +200,49 @@ void RequestQueue::finish_attempts(const StepContext& context, std::vector<Clien
   }
   const auto unused = std::ranges::remove_if(rounds_, [&](const Round& round) {
     return std::ranges::none_of(attempts_, [&](const Attempt& attempt) {
-      return attempt.needs_binding() && attempt.request.request_key == round.get_request_key();
+      return attempt.request.request_key == round.get_request_key() &&
+             (attempt.needs_binding() || needs_early_lookup(attempt, context));
     });
   });
   rounds_.erase(unused.begin(), unused.end());
 }
 
-void RequestQueue::start_attempts(std::int64_t now, Cycle clock_cycle) {
+bool RequestQueue::needs_early_lookup(const Attempt& attempt, const StepContext& context) {
+  return attempt.phase == Phase::kQueued && context.station_requests != nullptr &&
+         context.station_requests->needs_lookup(attempt.request);
+}
+
+void RequestQueue::start_early_lookups(const StepContext& context) {
+  std::size_t lookup_count = 0;
+  for (const Attempt& attempt : attempts_) {
+    if (!needs_early_lookup(attempt, context)) continue;
+    if (rounds_.size() == kMaxProposalsPerPoll || lookup_count++ == kMaxEarlyLookupCount) return;
+    if (find_round(attempt.request.request_key) == nullptr)
+      rounds_.push_back(make_round(attempt.request.request_key, context.clock_cycle));
+  }
+}
+
+void RequestQueue::advance_early_lookup(Attempt& attempt, const StepContext& context) {
+  const Round* const round = find_round(attempt.request.request_key);
+  if (round == nullptr || !has_lookup_result(round->proposer, attempt.request)) return;
+  if (!has_conflict(round->proposer, attempt.request)) return context.station_requests->finish_lookup(attempt.request);
+  // An attempt with a conflict writes nothing, so it can overtake the queue.
+  attempt.phase = Phase::kReading;
+  attempt.first_poll_number = context.now;
+  attempt.deadline = context.now + timeout_cycles_;
+}
+
+void RequestQueue::start_attempts(const StepContext& context) {
   int start_count = 0;
   // Requests begin in the order of their arrival, which is then the order of their versions.
   for (Attempt& attempt : attempts_) {
     if (attempt.phase != Phase::kQueued) continue;
-    if (rounds_.size() == kMaxProposalsPerPoll || start_count++ == kMaxStartsPerCycle) return;
+    const bool has_round = needs_early_lookup(attempt, context) && find_round(attempt.request.request_key) != nullptr;
+    if ((rounds_.size() == kMaxProposalsPerPoll && !has_round) || start_count++ == kMaxStartsPerCycle) return;
     attempt.phase = Phase::kReading;
-    attempt.first_poll_number = now;
+    attempt.first_poll_number = context.now;
     if (attempt.needs_binding() && find_round(attempt.request.request_key) == nullptr)
-      rounds_.push_back(make_round(attempt.request.request_key, clock_cycle));
+      rounds_.push_back(make_round(attempt.request.request_key, context.clock_cycle));
   }
 }
 
@@ -217,6 +255,7 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
                ? make_reply(request, attempt.setpoint.version, SetpointResult::kUnknown, ReplyReason::kTimeout)
                : make_unwritten_reply(request, ReplyReason::kNoQuorum);
   }
+  if (needs_early_lookup(attempt, context)) advance_early_lookup(attempt, context);
   if (attempt.phase != Phase::kQueued && attempt.phase != Phase::kWriting) {
     const std::optional<ReplyHistory::Reading> reading = replies_.find_reading(attempt.first_poll_number);
     const bool is_read = request.kind == AttemptKind::kRead;
@@ -274,11 +313,13 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
   }
   if (attempt.phase != Phase::kWriting || !replies_.is_committed(attempt.setpoint.version, attempt.first_poll_number))
     return std::nullopt;
-  // Another setpoint of the unit can overtake the write, and does not set the station's target in its stead. The target
-  // that an earlier attempt has set arrives with the unit's next status.
+  // Another setpoint of the unit can overtake the write, and does not set the station's target in its stead. A target
+  // that the write has set arrives with a later reply, or with the unit's next status.
   const std::uint64_t target_version = get_replaced_target_version(request, context.monitor);
   if (target_version != 0 && target_version < attempt.setpoint.version) {
-    if (!attempt.is_new_version && now < attempt.deadline) return std::nullopt;
+    if (now < attempt.deadline) return std::nullopt;
+    const std::optional<ReplyHistory::Reading> reading = replies_.find_reading(attempt.first_poll_number);
+    if (!reading || reading->setpoint.version <= attempt.setpoint.version) return std::nullopt;
     return make_reply(request, 0, SetpointResult::kUnknown, ReplyReason::kRequestIdExpired);
   }
   // A read that began after the previous one had ended finds a lower version only if the unit has lost its stores.
@@ -293,8 +334,7 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
 std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt, const ReplyHistory::Reading& reading,
                                                          BindingProposer& proposer, const StepContext& context) const {
   const ClientRequest& request = attempt.request;
-  if (!proposer.has_quorum() || (may_be_retry(request.kind) && !proposer.are_promises_conclusive()))
-    return std::nullopt;
+  if (!has_lookup_result(proposer, request)) return std::nullopt;
   const ClientReply expired_reply = make_unwritten_reply(request, ReplyReason::kRequestIdExpired);
   const std::uint64_t content_hash = hash_content(request.mode, request.value_pu);
   if (!attempt.is_valid) {
@@ -304,8 +344,7 @@ std::optional<ClientReply> RequestQueue::propose_binding(const Attempt& attempt,
   }
   // The lookup of a conflicting binding ends with the attempt, which cancels the other parts.
   StationRequests* const station = context.station_requests;
-  if (station != nullptr && (!proposer.is_bound() || has_content(proposer.get_highest_binding(), request)))
-    station->finish_lookup(request);
+  if (station != nullptr && !has_conflict(proposer, request)) station->finish_lookup(request);
   if (!proposer.can_propose()) return std::nullopt;
   if (!proposer.is_bound()) {
     if (const ReplyReason reason = get_cancellation_reason(request, station); reason != ReplyReason::kNone)

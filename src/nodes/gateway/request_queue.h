@@ -44,6 +44,8 @@ class RequestQueue {
   RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
+  /// Returns whether the newest request can have to wait for a round.
+  [[nodiscard]] bool has_backlog() const { return attempts_.size() > kMaxProposalsPerPoll; }
   /// Returns false if the queue is full. Unless `is_valid`, the request only looks up the binding of its id.
   /// It has waited for up to `wait_cycles` for the gateway's step. A new version for it exceeds `known_version`, the
   /// highest that the gateway knows of the unit, which a quorum can lack; in a station's mode, of any unit. In such a
@@ -148,7 +150,13 @@ class RequestQueue {
   [[nodiscard]] bool is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const;
   [[nodiscard]] std::uint64_t assign_version(std::uint64_t highest_version, Cycle version_cycle);
   void finish_attempts(const StepContext& context, std::vector<ClientReply>& results);
-  void start_attempts(std::int64_t now, Cycle clock_cycle);
+  void start_attempts(const StepContext& context);
+  /// Returns whether `attempt` is a queued part of a station request whose other parts wait for its lookup. It gets a
+  /// round ahead of the queue, because their deadlines do not depend on this queue's progress.
+  [[nodiscard]] static bool needs_early_lookup(const Attempt& attempt, const StepContext& context);
+  void start_early_lookups(const StepContext& context);
+  /// Requires needs_early_lookup().
+  void advance_early_lookup(Attempt& attempt, const StepContext& context);
   /// Returns nullptr if no attempt needs a binding for the key.
   [[nodiscard]] Round* find_round(std::uint64_t request_key);
   [[nodiscard]] Round make_round(std::uint64_t request_key, Cycle clock_cycle);

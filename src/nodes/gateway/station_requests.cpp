@@ -35,6 +35,11 @@ bool StationRequests::is_lookup_pending(const ClientRequest& request) const {
   return parts != nullptr && std::ranges::any_of(parts->pending_lookups, [](const auto& part) { return part.second; });
 }
 
+bool StationRequests::needs_lookup(const ClientRequest& request) const {
+  const Parts* const parts = find_parts(request);
+  return parts != nullptr && parts->pending_lookups.at(request.attempt_id);
+}
+
 void StationRequests::cancel_parts(const ClientRequest& request, ReplyReason reason) {
   if (find_parts(request) != nullptr) requests_[hash_request(request)].cancellation_reason = reason;
 }

@@ -16,7 +16,10 @@ class StationRequests {
   void remove_part(const ClientRequest& request);
   /// Call it once a quorum of the part's unit has reported its binding of the id, or that it has none.
   void finish_lookup(const ClientRequest& request);
+  /// Returns whether the lookup of any part of `request` is pending.
   [[nodiscard]] bool is_lookup_pending(const ClientRequest& request) const;
+  /// Returns whether the lookup of `request` itself is pending.
+  [[nodiscard]] bool needs_lookup(const ClientRequest& request) const;
   void cancel_parts(const ClientRequest& request, ReplyReason reason);
   /// Returns ReplyReason::kNone unless the parts of `request` are cancelled.
   [[nodiscard]] ReplyReason get_cancellation_reason(const ClientRequest& request) const;

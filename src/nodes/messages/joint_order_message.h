@@ -15,6 +15,7 @@ struct JointOrderMessage {
   std::int64_t poll_number = kPollNumber;
   JointOrder order;
   /// The cycle of the receiving unit's statuses behind the order, so that its age depends on no gateway's clock.
+  /// kNoCycle: the message only announces the target, to a unit outside joint control of which a controller lacks it.
   Cycle status_cycle = kNoCycle;
   /// The units whose statuses the gateway receives.
   std::int64_t unit_count = 0;

@@ -134,10 +134,9 @@ std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, con
       if (header) raise_station_target(target, header->station_target);
     }
   }
-  for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    if (!is_joint(setpoints[unit].mode)) continue;
-    setpoints[unit] = {setpoints[unit].version, target.value_pu, target.mode};
-    validate_stored_setpoint(plant, unit, setpoints[unit]);
+  // A unit's limits apply to its own setpoints, and not to a target that it follows.
+  for (Setpoint& setpoint : setpoints) {
+    if (is_joint(setpoint.mode)) setpoint = {setpoint.version, target.value_pu, target.mode};
   }
   return setpoints;
 }

@@ -46,7 +46,11 @@ std::optional<OperatorTraffic::Request> OperatorTraffic::generate_request() {
 }
 
 void OperatorTraffic::follow_setpoint(UnitId unit, const Setpoint& setpoint) {
-  if (!is_valid_setpoint(scenario_.plant.units[unit].regulator, setpoint.mode, setpoint.value_pu)) return;
+  // A unit in joint control also follows a target beyond its own limits.
+  const bool is_followed_target = is_joint(setpoint.mode) && setpoint.version != 0;
+  if (!is_followed_target &&
+      !is_valid_setpoint(scenario_.plant.units[unit].regulator, setpoint.mode, setpoint.value_pu))
+    return;
   if (setpoint.version != 0 && setpoint.version <= setpoints_[unit].version) return;
   setpoints_[unit] = setpoint;
   raise_station_target(station_target_, setpoint);

@@ -49,6 +49,34 @@ TEST(StationTarget, OutlastsTheUnitThatHasSetIt) {
   }
 }
 
+TEST(StationTarget, IsNotSetByASetpointThatOneControllerDiscards) {
+  // The cuts begin between the binding and the write, so that only u01.c1 gets the setpoint.
+  const std::string from_unit = "direction = 'out', from = ['u01.c[234]', 'u01.b*']";
+  for (const std::string& fault : {make_event(111, "isolate", "u01.c1", 500, "direction = 'out'"),
+                                   make_event(111, "isolate", "u01.c1", 500, from_unit)}) {
+    for (const bool has_crash : {false, true}) {
+      EventList events{make_setpoint(5, "", "bus_voltage", 0.99, "old"),
+                       make_setpoint(100, "u01", "bus_voltage", 1.03, "new"),
+                       make_event(111, "isolate", "u01.c[234]", 300, "from = 'gateway1'"), fault};
+      if (has_crash) events.push_back(make_event(130, "crash", "u01.c1", 600));
+      const UnitRun run(2500, events, kStation);
+      EXPECT_EQ(run.get_results().back(), "unknown/timeout");
+      EXPECT_LT(compute_final_bus_voltage_pu(run), 0.997);
+      EXPECT_TRUE(run.has_no_breach());
+    }
+  }
+}
+
+TEST(StationTarget, SurvivesDisksLostOneAtATimeOutsideJointControl) {
+  EventList events{
+      make_setpoint(5, "", "bus_voltage", 0.98, "old"), make_event(50, "isolate", "u02.c*", 1400, "from = 'gateway*'"),
+      make_setpoint(60, "u01", "bus_voltage", 1.02, "new"), make_setpoint(100, "u01", "voltage", 1, "leave")};
+  int time_ms = 0;
+  for (const char* const node : {"u01.c1", "u01.c2", "u01.c3", "u01.c4", "gateway1", "gateway2"})
+    events.push_back(make_event(time_ms += 200, "crash", node, 20, "disk = 'empty'"));
+  EXPECT_GT(compute_final_bus_voltage_pu(UnitRun(4000, events, kStation)), 1.003);
+}
+
 TEST(StationTarget, RetryDoesNotReplaceANewerRequestThatLeftItsUnitUnchanged) {
   for (const char* const retries : {"retry", "possible"}) {
     for (const std::string& newer : {make_setpoint(500, "", "off", 0, "new", "first", 2),
@@ -94,6 +122,35 @@ TEST(StationTarget, ReusedIdChangesNoUnit) {
     EXPECT_THAT(run->get_final_setpoints(), Each(1));
     EXPECT_TRUE(run->has_no_breach());
   }
+}
+
+/// Appends 100 requests that wait in gateway2's queue for u01 at 500 ms.
+EventList add_queued_requests(EventList events) {
+  for (int index = 0; index < 100; ++index)
+    events.push_back(make_setpoint(499.5, "u01", "voltage", 1, fmt::format("queued-{}", index), "first", 2));
+  return events;
+}
+
+TEST(StationTarget, ReusedIdBehindAQueueIsRefusedInEveryUnit) {
+  for (const bool is_peer_cut_off : {false, true}) {
+    EventList events{make_setpoint(100, "u01", "voltage", 1, "a"),
+                     make_setpoint(500, "", "bus_voltage", 1.04, "a", "possible", 2)};
+    if (is_peer_cut_off) events.push_back(make_event(5, "isolate", "gateway2", 0, "from = 'gateway1'"));
+    const UnitRun run(900, add_queued_requests(events), kStation);
+    EXPECT_THAT(list_last_results(run, 2), Each(testing::EndsWith("request_id_conflict")));
+    EXPECT_THAT(run.get_final_setpoints(), Each(1));
+    EXPECT_TRUE(run.has_no_breach());
+  }
+}
+
+TEST(StationTarget, QueueOfOneUnitDoesNotTimeOutARetryInAnother) {
+  const UnitRun run(900,
+                    add_queued_requests({make_event(1, "isolate", "gateway2", 200),
+                                         make_setpoint(10, "", "bus_voltage", 1.002, "a", "possible", 2),
+                                         make_setpoint(500, "", "bus_voltage", 1.002, "a", "possible", 2)}),
+                    kStation);
+  EXPECT_THAT(list_last_results(run, 2), ElementsAre(kExpired, kAcknowledged));
+  EXPECT_TRUE(run.has_no_breach());
 }
 
 TEST(StationTarget, RetryIsNotAcknowledgedByAUnitThatWasSkipped) {
