@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from ports import release_new_ports
 
 pytest.register_assert_rewrite("program")
 
@@ -13,5 +14,6 @@ pytest.register_assert_rewrite("program")
 def enter_temporary_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     """Runs each test in its own directory and then deletes it, because run directories are large."""
     monkeypatch.chdir(tmp_path)
-    yield
+    with release_new_ports():
+        yield
     shutil.rmtree(tmp_path)

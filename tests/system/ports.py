@@ -2,10 +2,22 @@
 
 import random
 import socket
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 
 # A port is unbound while its host is down, so an abstract socket of its name keeps parallel tests from choosing it.
-PORT_RESERVATIONS = ExitStack()
+PORT_RESERVATIONS: list[ExitStack] = []
+
+
+@contextmanager
+def release_new_ports() -> Iterator[None]:
+    """Each reservation is a descriptor, and select() fails once a process has 1,024."""
+    earlier_count = len(PORT_RESERVATIONS)
+    try:
+        yield
+    finally:
+        while len(PORT_RESERVATIONS) > earlier_count:
+            PORT_RESERVATIONS.pop().close()
 
 
 def find_free_ports(count: int) -> int:
@@ -18,5 +30,5 @@ def find_free_ports(count: int) -> int:
                 for address in ("127.0.0.1", "127.0.0.2", "127.0.0.3"):
                     with socket.socket() as probe:
                         probe.bind((address, port))
-            PORT_RESERVATIONS.push(sockets.pop_all())
+            PORT_RESERVATIONS.append(sockets.pop_all())
             return first_port
