@@ -11,8 +11,8 @@
 | One `DirectoryChange` | Chosen. All space is taken before the commit, and any build completes it |
 
 **What the change has.** The ended run's disks, history and reports; the snapshot's disks; and `settled.bin`, `triggers.bin` and `unarchived.bin` of the snapshot's instant. Without these three, a start after a
-kill would report the later records as lost with the disks. It also has `unlogged_return.json`, from which the next run writes the audit entry and takes the acknowledgements back. A kill between that entry
-and the file's deletion writes the same entry again, under the same id.
+kill would report the later records as lost with the disks. It also has `unlogged_return.json`, from which the next run writes the audit entry and takes the acknowledgements back. The file stays until that entry
+is durable, and a start writes the entry only if the log lacks it.
 
 **What it lacks.** The ended run's `initial_state` can have dangling links, which a change refuses, so it is renamed after the commit. The links of `operator/previous` change then too. A kill in between costs the
 replay of the ended run, or the record files of `check operator/previous`, but no data. An error after the commit ends the plant, and the next `up` has the snapshot's data.

@@ -68,6 +68,22 @@ def test_entries_that_waited_for_space_outlast_their_run(volume, restores_snapsh
         assert connect_client(plant, token).send_request("session")[0] == 401
 
 
+@pytest.mark.parametrize("is_written_later", [False, True])
+def test_return_on_a_full_volume_has_one_entry_after_a_kill(volume, is_written_later):
+    with start_plant(*SMALL_PLANT) as plant:
+        volume.with_suffix(".full").touch()
+        assert plant.send_request("faults", LATE_FAULT)[0] == 200
+        plant.run_command("snapshot", "save", "before")
+        plant.run_command("snapshot", "restore", "before")
+        if is_written_later:
+            volume.with_suffix(".full").unlink()
+            wait_until(lambda: "snapshot_restore" in list_actions(plant), TIMEOUT_S)
+        plant.kill_processes()
+    volume.with_suffix(".full").unlink(missing_ok=True)
+    with start_plant("--jobs", 1) as plant:
+        assert list_actions(plant).count("snapshot_restore") == 1
+
+
 def test_down_reports_the_entries_that_the_disk_still_refuses(volume):
     with start_plant(*SMALL_PLANT) as plant:
         volume.with_suffix(".full").touch()

@@ -219,8 +219,7 @@ def return_with_fault(source, old_content, new_content, fault):
     assert has_returned or result.returncode != 0
     check_content(content, new_content if has_returned else old_content)
     is_logged = ["snapshot_restore", "applied"] in [entry[2::3] for entry in content["audit"]]
-    # An entry that the audit log's disk has refused was only in memory at the kill.
-    assert is_logged == has_returned or (has_returned and fault.error_number and "operator/audit" in fault.call)
+    assert is_logged == has_returned
     assert not list(Path("plant").glob(".change-*")) and not list(Path("plant").rglob(".staged-*"))
 
 

@@ -285,9 +285,9 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
     checkpoint.sections[kCheckerSection] = encode_checker_state(checker.get_state());
     add_sections(checkpoint);
   };
-  SaveService save_service(scenario, options, [&] {
+  SaveService save_service(scenario, options, [&](bool is_backup) {
     write_record_files();
-    if (!audit.get_log().write_lines(kBackupWriteTimeout))
+    if (is_backup && !audit.get_log().write_lines(kBackupWriteTimeout))
       throw std::runtime_error("a part of the audit log is only in memory: " + audit.get_error());
   });
   service.raise_next_fault_id(hooks.min_fault_id);

@@ -135,6 +135,8 @@ int PlantRunner::run_until_stopped(RunOptions options, const RunFunction& run, s
     print_diagnostic("WARNING: {}\n", error);
     text += fmt::format("WARNING: {}\n", error);
     state_.exit_status = get_exit_status(combine_verdicts(verdict, Verdict::kNoVerdict));
+  } else {
+    try_write(options, [&] { log_snapshot_return(front_end_.directory, audit_log); });
   }
   state_.has_finished = true;
   mark_cycle_limit(front_end_.directory, state_.cycle_limit);
@@ -164,7 +166,7 @@ std::string PlantRunner::prepare_return(Verdict verdict, AuditLog& audit_log, Ru
     return format_unavailable_reply(message);
   }
   change->commit();
-  try_write(options, [&] { log_snapshot_return(directory, audit_log); });
+  try_write(options, [&] { log_snapshot_return(directory, audit_log, true); });
   continue_from_snapshot(directory, ended_run, snapshot, options);
   scenario_ = snapshot.scenario;
   const PlantDirectory initial_state(directory.get_path() / kInitialStateDirectory);

@@ -16,7 +16,8 @@ constexpr Cycle kCycleMargin = 10'000;
 
 }  // namespace
 
-SaveService::SaveService(const Scenario& scenario, RunOptions& options, std::function<void()> write_state_files)
+SaveService::SaveService(const Scenario& scenario, RunOptions& options,
+                         std::function<void(bool is_backup)> write_state_files)
     : scenario_(scenario), directory_(options.output_directory), write_state_files_(std::move(write_state_files)) {
   CheckpointOptions& checkpoints = options.checkpoints;
   checkpoints.should_save = [this, select = checkpoints.should_save](bool is_due) {
@@ -52,9 +53,10 @@ void SaveService::begin_request(TimeNs time_ns) {
   waiting_requests_.pop_front();
   const TimingConfig& timing = scenario_.plant.timing;
   try {
-    write_state_files_();
-    request_->files =
-        capture_state_files(directory_, timing.first_cycle + time_ns / from_us(timing.cycle_us) + kCycleMargin);
+    const bool is_backup = request_->arguments.contains("path");
+    write_state_files_(is_backup);
+    const Cycle cycle_limit = timing.first_cycle + time_ns / from_us(timing.cycle_us) + kCycleMargin;
+    request_->files = is_backup ? capture_state_files(directory_, cycle_limit) : capture_record_state(directory_);
   } catch (const std::runtime_error& error) {
     send_control_packet(request_->socket.get(), format_unavailable_reply(error.what()));
     request_.reset();

@@ -15,7 +15,7 @@ class SaveService {
  public:
   /// Adds itself to options.checkpoints. `write_state_files` brings the state directory up to date. The arguments
   /// outlive the run.
-  SaveService(const Scenario& scenario, RunOptions& options, std::function<void()> write_state_files);
+  SaveService(const Scenario& scenario, RunOptions& options, std::function<void(bool is_backup)> write_state_files);
 
   /// Takes a request for kBackup or kSaveSnapshot. Throws InputError if too many are waiting.
   void add_request(nlohmann::json arguments, FileDescriptor& socket);
@@ -37,7 +37,7 @@ class SaveService {
 
   const Scenario& scenario_;
   PlantDirectory directory_;
-  std::function<void()> write_state_files_;
+  std::function<void(bool is_backup)> write_state_files_;
   std::deque<Request> waiting_requests_;
   /// From a checkpoint's instant until it has been written. Only the writing thread uses request_ meanwhile.
   std::atomic<bool> is_writing_ = false;

@@ -9,6 +9,7 @@
 #include "core/state_archive.h"
 #include "operator/audit/acknowledgement_changes.h"
 #include "operator/audit/audit_permissions.h"
+#include "operator/audit/audit_query.h"
 #include "operator/runner/ended_runs.h"
 #include "operator/runner/plant_run.h"
 #include "operator/service/unarchived_index.h"
@@ -29,6 +30,15 @@ constexpr std::array kRecordStateNames{"operator/settled.bin", "operator/trigger
 constexpr std::uintmax_t kReturnMarginBytes = 4 << 20;
 
 fs::path get_snapshots_path(const PlantDirectory& directory) { return directory.get_state_directory() / "snapshots"; }
+
+/// Returns the stored entry of the same attempt as `entry`, or an empty object.
+json find_audit_entry(const PlantDirectory& directory, const json& entry) {
+  AuditFilter filter{.from_unix_ms = entry.at("unix_ms"), .to_unix_ms = entry.at("unix_ms")};
+  for (const char* column : {"action", "target"}) filter.texts[column] = entry.at(column);
+  std::map<std::uint64_t, AuditSegmentSummary> summaries;
+  const json entries = json::parse(format_audit_page(directory, filter, 1, summaries)).at("entries");
+  return entries.empty() ? json::object() : entries.front();
+}
 
 fs::path get_unlogged_return_path(const PlantDirectory& directory) {
   return directory.get_state_directory() / "unlogged_return.json";
@@ -159,6 +169,15 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
   throw InputError("cannot return to the snapshot {}: {}", name, error.what());
 }
 
+BackupFiles capture_record_state(const PlantDirectory& directory) {
+  BackupFiles files;
+  for (const char* name : kRecordStateNames) {
+    if (std::optional<std::string> content = try_read_file(directory.get_path() / name))
+      files[name] = [content = std::move(*content)] { return content; };
+  }
+  return files;
+}
+
 void prepare_snapshot_return(const PlantDirectory& directory, const PlantDirectory& ended_run, const Snapshot& snapshot,
                              const json& audit_entry, DirectoryChange& change) {
   store_unarchived_records(directory, snapshot.scenario.plant);
@@ -191,15 +210,23 @@ void continue_from_snapshot(const PlantDirectory& directory, const PlantDirector
   options.checkpoints.inputs = read_file(get_run_inputs_path(root));
 }
 
-void log_snapshot_return(const PlantDirectory& directory, AuditLog& log) {
+void log_snapshot_return(const PlantDirectory& directory, AuditLog& log, bool is_new_return) {
   const fs::path path = get_unlogged_return_path(directory);
   if (!exists(path)) return;
   json unlogged_return = json::parse(read_file(path));
-  json changes = make_merge_patch(log.get_state().get_acknowledgements(), unlogged_return.at("acknowledgements"));
-  unlogged_return["entry"]["result"] = "applied";
-  log.append_entry(unlogged_return["entry"], {{"acknowledgements", std::move(changes)}});
-  // A log that cannot be written keeps the entry in memory. A later start must not take newer acknowledgements back.
-  std::ignore = log.sync_lines();
+  json& entry = unlogged_return["entry"];
+  entry["result"] = "applied";
+  // Lines are written in order, so a log without the entry has no newer acknowledgement that this would take back.
+  const json stored =
+      is_new_return || !log.get_open_error().empty() ? json::object() : find_audit_entry(directory, entry);
+  if (!stored.contains("result") || stored["result"] != "applied") {
+    // If the attempt's line was lost too, another entry can have its id.
+    if (!is_new_return && stored.empty()) entry.erase("id");
+    json changes = make_merge_patch(log.get_state().get_acknowledgements(), unlogged_return.at("acknowledgements"));
+    log.append_entry(entry, {{"acknowledgements", std::move(changes)}});
+  }
+  // Until the entry is durable, the file is its only copy on a disk.
+  if (!log.sync_lines().empty()) return;
   remove(path);
   sync_directory(path.parent_path());
 }

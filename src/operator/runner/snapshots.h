@@ -43,7 +43,10 @@ void continue_from_snapshot(const PlantDirectory& directory, const PlantDirector
                             RunOptions& options);
 
 /// Logs a committed return, unless that has been done. It keeps the users, and the acknowledgements go back with the
-/// alarms. Call it before each run.
-void log_snapshot_return(const PlantDirectory& directory, AuditLog& log);
+/// alarms. Call it before each run. `is_new_return`: `log` has the attempt of the return, and not its result.
+void log_snapshot_return(const PlantDirectory& directory, AuditLog& log, bool is_new_return = false);
+
+/// Returns the files of the state directory that save_snapshot() takes.
+[[nodiscard]] BackupFiles capture_record_state(const PlantDirectory& directory);
 
 }  // namespace peerex
