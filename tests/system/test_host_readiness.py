@@ -12,7 +12,7 @@ from background import read_report, start_peerex, wait_for_exit
 from distributed_clients import (advance_plant, connect_clients, declare_lost, inject_fault, stop_plant,
                                  wait_for_redundancy)
 from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, prepare_hosts, read_log, read_runs
-from program import build_library, run_peerex, wait_until
+from program import PROGRAM, build_library, run_peerex, wait_until
 
 
 def get_host_state(status, name):
@@ -207,3 +207,13 @@ def test_first_host_of_a_grown_plant_exits_if_it_has_founded_another(monkeypatch
             assert hosts.processes["a"].wait(TIMEOUT_S) == 2
         assert read_log("a").count("belongs to another plant") == 2
         advance_plant(hosts, 100, "c")
+
+
+def test_commands_work_while_the_first_two_of_five_hosts_are_down():
+    with prepare_hosts(SHARES_WITHOUT_RACKS | {"d": "", "e": ""}, uses_proxy=False) as hosts:
+        hosts.start_hosts(*"abcde")
+        wait_for_redundancy(hosts)
+        for name in "ab":
+            hosts.kill_host(name)
+        hosts.wait_for_status("c", lambda status: status["run"]["simulator_host"] not in "ab")
+        wait_until(lambda: subprocess.run([PROGRAM, "status", "--directory", "c"]).returncode == 0, 30)
