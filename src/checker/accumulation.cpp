@@ -229,7 +229,7 @@ void merge_lists(CheckResult& total, const CheckResult& current) {
   keep_newest(total.rejoins);
 }
 
-/// Of a record that was pending for longer than the longest lead-in, only the completion can still be judged.
+/// A record that is still counted as pending was lost after the longest lead-in, or its time limit was not judged.
 void add_unjudged_records(CheckResult& total) {
   for (std::size_t unit = 0; unit <= total.units.size(); ++unit) {
     Assessment& assessment = unit < total.units.size() ? static_cast<Assessment&>(total.units[unit]) : total;
@@ -289,15 +289,22 @@ std::vector<ArchiveReport> read_archive_outcomes(const StoredRun& run, TimeInter
   return reports;
 }
 
-/// Corrects each lost or pending record that an archive has reported after its samples left the window.
+/// Corrects each lost or pending record that an archive has reported after its samples left the window. A pending
+/// one completes only if total.carried, which is still the previous check's, let this check judge its time limit.
 void add_late_outcomes(CheckResult& total, const Layout& layout, std::span<const ArchiveReport> reports) {
+  std::set<OutcomeKey> awaited_keys;
+  if (total.carried) {
+    for (const CarriedEvidence::AwaitedRecord& record : total.carried->awaited_records)
+      awaited_keys.emplace(record.trigger_cycle, record.sensor);
+  }
   for (const ArchiveReport& report : reports) {
     RecordOutcome* const record = find_outcome(total, {report.row.trigger_cycle, report.row.sensor});
     if (record == nullptr) continue;
     const UnitId unit = layout.get_unit(record->sensor);
     if (record->stage == RecordStage::kLost && report.time_ns > record->end_ns) {
       update_lost_record(total, unit, *record, report);
-    } else if (record->stage == RecordStage::kTriggered && report.row.stage == RecordStage::kComplete) {
+    } else if (record->stage == RecordStage::kTriggered && report.row.stage == RecordStage::kComplete &&
+               awaited_keys.contains(get_outcome_key(*record))) {
       set_complete(*record, report);
       for (CheckMetrics* const metrics : {&total.metrics, &total.units.at(unit).metrics}) {
         --metrics->records_pending;

@@ -137,7 +137,9 @@ UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances&
   if (station.run.has_later_rows())
     carry_machine_trace(evidence, disturbances, voltage.final_allowance, joint_control.get_held_state(evidence.unit),
                         carried);
-  UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment), check_records(evidence, assessment)};
+  UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment),
+                        check_records(evidence, assessment, /*lists_earlier_records=*/false,
+                                      station.run.has_later_rows() ? &carried : nullptr)};
   assessment.metrics.discovery_delivery_count =
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
   finish_assessment(assessment);
@@ -176,6 +178,9 @@ std::shared_ptr<CarriedEvidence> merge_carried(const StationEvidence& station,
     append_all(total->attempts, unit.attempts);
     append_all(total->firings, unit.firings);
     append_all(total->miss_counts, unit.miss_counts);
+    append_all(total->awaited_records, unit.awaited_records);
+    append_all(total->trigger_reports, unit.trigger_reports);
+    append_all(total->record_delays, unit.record_delays);
     append_all(total->record_copies, unit.record_copies);
     append_all(total->record_checksums, unit.record_checksums);
     append_all(total->voltage_states, unit.voltage_states);

@@ -19,7 +19,8 @@ static_assert(sizeof(CarriedEvidence::ActiveAlarm) == 24 && sizeof(CarriedEviden
                   sizeof(CarriedEvidence::RecordLocation) == 16 && sizeof(CarriedEvidence::RecordChecksum) == 32 &&
                   sizeof(VoltageState) == 568 && sizeof(CarriedEvidence::FileChecksum) == 16 &&
                   sizeof(TraceState) == 128 && sizeof(TraceInterval) == 32 && sizeof(JointEnvelopeState) == 88 &&
-                  sizeof(CarriedEvidence::MissCount) == 24,
+                  sizeof(CarriedEvidence::MissCount) == 24 && sizeof(CarriedEvidence::AwaitedRecord) == 24 &&
+                  sizeof(CarriedEvidence::TriggerReport) == 56 && sizeof(CarriedEvidence::RecordDelay) == 64,
               "kFindingsFormatVersion must change too");
 
 /// Calls visit(name, elements) for each list.
@@ -36,6 +37,9 @@ void visit_lists(auto& carried, auto visit) {
   visit("trace_intervals", carried.trace_intervals);
   visit("miss_counts", carried.miss_counts);
   visit("joint_states", carried.joint_states);
+  visit("awaited_records", carried.awaited_records);
+  visit("trigger_reports", carried.trigger_reports);
+  visit("record_delays", carried.record_delays);
 }
 
 }  // namespace

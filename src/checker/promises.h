@@ -33,9 +33,10 @@ bool check_machine_failures(const UnitEvidence& evidence, const StationDisturban
 void check_setpoint(const UnitEvidence& evidence, UnitAssessment& assessment);
 std::vector<RejoinInterval> check_rejoin(const UnitEvidence& evidence, UnitAssessment& assessment);
 /// With lists_earlier_records, a record whose first samples precede the window has an outcome too. Its copies are not
-/// counted, and `assessment` is then no verdict.
+/// counted, and `assessment` is then no verdict. `carried` receives what the next check needs to continue the time
+/// limits.
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment,
-                                         bool lists_earlier_records = false);
+                                         bool lists_earlier_records = false, CarriedEvidence* carried = nullptr);
 /// Judges the declarations about the unit's nodes.
 void check_liveness(const UnitEvidence& evidence, UnitAssessment& assessment);
 /// Judges the declarations about gateways and archives.

@@ -89,6 +89,38 @@ struct CarriedEvidence {
     std::uint32_t crc32c = 0;
   };
 
+  /// One node's knowledge of a trigger.
+  struct TriggerReport {
+    TimeInterval interval;
+    RecordObservation row;
+    NodeId node = kNoNode;
+    UnitId unit = 0;
+    std::uint32_t padding = 0;
+  };
+  /// A record of which no archive has synced an outcome.
+  struct AwaitedRecord {
+    Cycle trigger_cycle = 0;
+    TimeNs time_limit_ns = 0;
+    NodeId sensor = kNoNode;
+    std::array<std::uint8_t, 6> padding{};
+  };
+  /// The time for which `node` had owed a record's outcome or copy without interruption when the check ended.
+  struct RecordDelay {
+    enum class Kind : std::uint32_t { kStalled, kNoOutcome, kNotReplicated };
+
+    Cycle trigger_cycle = 0;
+    NodeId sensor = kNoNode;
+    NodeId node = kNoNode;
+    Kind kind = Kind::kStalled;
+    TimeInterval interval;
+    /// Without the time for the backlog.
+    TimeNs time_limit_ns = 0;
+    /// The fields of the RecordBacklog that `node` stored in `interval`.
+    std::int64_t backlog_sensor_count = 0;
+    std::int64_t backlog_station_count = 0;
+    TimeNs backlog_duration_ns = 0;
+  };
+
   /// node_dead, bridge_holding and the archives' capacity_exceeded.
   std::vector<ActiveAlarm> alarms;
   /// Of each unit, in the order in which they were sent: its highest acknowledgement, the unanswered and unknown
@@ -111,6 +143,11 @@ struct CarriedEvidence {
   std::vector<MissCount> miss_counts;
   /// One element.
   std::vector<JointEnvelopeState> joint_states;
+  /// Of each unit's oldest triggers that a node still knows and that have such records.
+  std::vector<AwaitedRecord> awaited_records;
+  /// Of those triggers.
+  std::vector<TriggerReport> trigger_reports;
+  std::vector<RecordDelay> record_delays;
 };
 
 /// Returns the record's entries of CarriedEvidence::record_checksums, in the order of its samples.

@@ -13,8 +13,9 @@ struct RecordBacklog {
 
 /// Counts the records that were triggered before `interval` and outside `excluded_triggers`, that `archive` lacked at
 /// the start of `interval`, and that it stored within it. Later triggers do not count, so they cannot excuse a record
-/// that they starve.
+/// that they starve. Only those that it stored from `counted_from_ns` on count.
 [[nodiscard]] RecordBacklog count_stored_backlog(const UnitEvidence& evidence, NodeId archive, NodeId sensor,
-                                                 TimeInterval interval, TimeInterval excluded_triggers);
+                                                 TimeInterval interval, TimeInterval excluded_triggers,
+                                                 TimeNs counted_from_ns);
 
 }  // namespace peerex

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "checker/evidence/carried_evidence.h"
 #include "checker/evidence/disk_losses.h"
 #include "checker/promises.h"
 #include "checker/records/record_backlog.h"
@@ -27,6 +28,10 @@ constexpr TimeNs kCompetitionNs = 30 * kSecond;
 constexpr TimeNs kRingReserveNs = kSecond;
 /// An archive notices a disk fault only when a write has failed.
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
+/// Of each unit, the triggers whose awaited records a check hands to the next.
+constexpr std::size_t kMaxAwaitedTriggerCount = 256;
+
+using RecordDelay = CarriedEvidence::RecordDelay;
 
 /// One sensor's record of one trigger.
 struct RecordEvidence {
@@ -42,18 +47,28 @@ struct RecordEvidence {
   bool is_expired = false;
   /// When the last of those was first complete.
   TimeNs expiry_ns = kNever;
+  /// The faults before this time may be unknown, so an earlier delay counts only if the previous check has carried it.
+  TimeNs known_from_ns = -kNever;
 };
 
 class RecordChecker {
  public:
-  RecordChecker(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log)
+  RecordChecker(const UnitEvidence& evidence, const UnitTriggers& triggers, PromiseLog& log,
+                CarriedEvidence* next_carried)
       : evidence_(evidence),
         triggers_(triggers),
         station_(evidence.station),
         faults_(station_.faults),
         log_(log),
         retention_(station_.run),
-        capacity_(station_.run, evidence.unit) {}
+        capacity_(station_.run, evidence.unit),
+        next_carried_(next_carried) {
+    if (station_.carried == nullptr) return;
+    for (const RecordDelay& delay : station_.carried->record_delays) {
+      if (station_.layout.get_unit(delay.sensor) == evidence.unit)
+        earlier_delays_[{delay.trigger_cycle, delay.sensor, delay.node, delay.kind}] = &delay;
+    }
+  }
 
   RecordOutcome check_record(const RecordEvidence& record) {
     log_.add_checks(1);
@@ -66,10 +81,7 @@ class RecordChecker {
         find_report(record, [](const ArchiveReport& report) { return is_complete(report); });
     const ArchiveReport* const kept =
         find_report(record, [&](const ArchiveReport& report) { return is_kept_copy(report); });
-    if (!record.is_expired) {
-      check_progress(record);
-      check_outcome_without_archives(record);
-    }
+    check_time_to_outcome(record);
     if (kept != nullptr) {
       outcome.stage = RecordStage::kComplete;
       outcome.end_ns = complete->time_ns;
@@ -100,6 +112,12 @@ class RecordChecker {
       check_loss(record, unarchived->node, RecordLossReason::kNotArchived, {outcome.end_ns, outcome.end_ns});
     }
     return outcome;
+  }
+
+  void check_time_to_outcome(const RecordEvidence& record) {
+    if (record.is_expired) return;
+    check_progress(record);
+    check_outcome_without_archives(record);
   }
 
   /// Counts the complete records whose only copies are on hosts that have failed, or were removed after the run.
@@ -292,42 +310,66 @@ class RecordChecker {
     return evidence_.get_unhealthy(node) - faults_.get_node(node).crashed.widen(-1, 0);
   }
 
-  /// Returns the first interval of `opportunities` that is longer than `limit_ns`.
-  static std::optional<TimeInterval> find_overrun(const IntervalSet& opportunities, TimeNs limit_ns) {
-    const auto found = std::ranges::find_if(
-        opportunities, [&](const TimeInterval& interval) { return interval.get_duration_ns() > limit_ns; });
-    return found == opportunities.end() ? std::nullopt : std::optional(*found);
-  }
-
   struct Overrun {
     TimeInterval interval;
     TimeNs limit_ns = 0;
   };
 
-  /// Returns the time that the limit allows for the older records which `archive` had to fetch within `interval`.
-  /// At most `max_count` of each sensor's count.
-  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordEvidence& record, NodeId archive, TimeInterval interval,
-                                               std::int64_t max_count) const {
-    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(record.trigger_cycle);
-    const RecordBacklog backlog = count_stored_backlog(evidence_, archive, record.sensor, interval,
-                                                       {trigger_ns - kCompetitionNs, trigger_ns + kCompetitionNs});
-    const std::int64_t station_trigger_count = std::min(backlog.station_record_count / station_.layout.sensors_per_unit,
+  /// Returns the delay of the previous check that `interval` continues, or else an empty one at its start.
+  [[nodiscard]] RecordDelay find_earlier_delay(const RecordEvidence& record, NodeId node, RecordDelay::Kind kind,
+                                               TimeInterval interval) const {
+    const auto found = earlier_delays_.find({record.trigger_cycle, record.sensor, node, kind});
+    if (found != earlier_delays_.end()) {
+      const TimeInterval earlier = found->second->interval;
+      if (earlier.start_ns < interval.start_ns && interval.start_ns < earlier.end_ns &&
+          interval.end_ns >= earlier.end_ns)
+        return *found->second;
+    }
+    return {record.trigger_cycle, record.sensor, node, kind, {interval.start_ns, interval.start_ns}};
+  }
+
+  /// Adds the older records that the archive of `delay` fetched in its interval from `counted_from_ns` on.
+  void add_backlog(RecordDelay& delay, TimeNs counted_from_ns) const {
+    const TimeNs trigger_ns = evidence_.get_cycle_start_ns(delay.trigger_cycle);
+    const RecordBacklog backlog =
+        count_stored_backlog(evidence_, delay.node, delay.sensor, delay.interval,
+                             {trigger_ns - kCompetitionNs, trigger_ns + kCompetitionNs}, counted_from_ns);
+    delay.backlog_sensor_count += backlog.sensor_record_count;
+    delay.backlog_station_count += backlog.station_record_count;
+    delay.backlog_duration_ns = std::max(delay.backlog_duration_ns, backlog.duration_ns);
+  }
+
+  /// Returns the time that the limit allows for the backlog of `delay`.
+  [[nodiscard]] TimeNs compute_backlog_time_ns(const RecordDelay& delay) const {
+    // Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way.
+    const std::int64_t max_count =
+        delay.kind == RecordDelay::Kind::kStalled ? kSpoolRecordCount : std::numeric_limits<std::int32_t>::max();
+    const std::int64_t station_trigger_count = std::min(delay.backlog_station_count / station_.layout.sensors_per_unit,
                                                         max_count * station_.layout.unit_count);
-    return std::min(backlog.duration_ns,
-                    compute_transfer_time_limit_ns(station_.plant, std::min(backlog.sensor_record_count, max_count),
+    return std::min(delay.backlog_duration_ns,
+                    compute_transfer_time_limit_ns(station_.plant, std::min(delay.backlog_sensor_count, max_count),
                                                    station_trigger_count));
   }
 
-  /// Returns the first interval of `opportunities` in which `archive` exceeded the record's time limit.
-  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId archive, const IntervalSet& opportunities,
-                                      std::int64_t max_backlog_count = std::numeric_limits<std::int32_t>::max()) {
+  /// Returns the first interval of `opportunities` in which `node` exceeded `time_limit_ns` and the time for an
+  /// archive's backlog. Carries an interval that lasts until the window's end to the next check.
+  std::optional<Overrun> judge_delays(const RecordEvidence& record, NodeId node, RecordDelay::Kind kind,
+                                      const IntervalSet& opportunities, TimeNs time_limit_ns) {
     std::optional<Overrun> overrun;
-    for (const TimeInterval& interval : opportunities) {
-      TimeNs limit_ns = record.time_limit_ns;
-      if (interval.get_duration_ns() > limit_ns)
-        limit_ns += compute_backlog_time_ns(record, archive, interval, max_backlog_count);
-      log_.add_value("record_delay_ms", to_ms(interval.get_duration_ns()), to_ms(limit_ns));
-      if (!overrun && interval.get_duration_ns() > limit_ns) overrun = Overrun{interval, limit_ns};
+    for (const TimeInterval& interval : opportunities - IntervalSet{{-kNever, record.known_from_ns}}) {
+      RecordDelay delay = find_earlier_delay(record, node, kind, interval);
+      const TimeNs counted_from_ns = std::exchange(delay.interval.end_ns, interval.end_ns);
+      delay.time_limit_ns = std::max(delay.time_limit_ns, time_limit_ns);
+      const TimeNs duration_ns = delay.interval.get_duration_ns();
+      const bool is_carried = next_carried_ != nullptr && interval.end_ns >= station_.window.end_ns;
+      TimeNs limit_ns = delay.time_limit_ns;
+      if (kind != RecordDelay::Kind::kNoOutcome) {
+        if (is_carried || duration_ns > limit_ns) add_backlog(delay, counted_from_ns);
+        if (duration_ns > limit_ns) limit_ns += compute_backlog_time_ns(delay);
+        log_.add_value("record_delay_ms", to_ms(duration_ns), to_ms(limit_ns));
+      }
+      if (is_carried) next_carried_->record_delays.push_back(delay);
+      if (!overrun && duration_ns > limit_ns) overrun = Overrun{delay.interval, limit_ns};
     }
     return overrun;
   }
@@ -353,8 +395,7 @@ class RecordChecker {
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive) -
                                find_overflows_before_wipe(archive);
-      // Of a backlog, only the records in a sensor's spool precede a record that no archive has. Repairs give way.
-      if (const auto overrun = judge_delays(record, archive, able, kSpoolRecordCount)) {
+      if (const auto overrun = judge_delays(record, archive, RecordDelay::Kind::kStalled, able, record.time_limit_ns)) {
         log_.add_breach(make_breach(kStalled, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which {} could end it; the "
                         "limit is {:.0f} ms",
@@ -393,19 +434,19 @@ class RecordChecker {
     const TimeNs limit_ns =
         record.capture.end_ns - trigger_ns + record.time_limit_ns + kDiskFaultDetectionCycleCount * evidence_.cycle_ns;
     const IntervalSet pending{{trigger_ns, end_ns}};
-    if (!find_overrun(pending, limit_ns)) return;
+    if (end_ns - trigger_ns <= limit_ns && end_ns < station_.window.end_ns) return;
     for (const auto& [node, interval, report] : record.knowledge) {
       if (report.stage != RecordStage::kTriggered) continue;
       IntervalSet unserved = (pending & IntervalSet{interval}) - faults_.get_node(node).stopped;
       for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive)) {
         if (!exceeds_capacity(record, archive)) unserved = unserved & find_archive_outages(archive, node);
       }
-      if (const auto overrun = find_overrun(unserved, limit_ns)) {
-        log_.add_breach(make_breach(kNoOutcome, record, *overrun),
+      if (const auto overrun = judge_delays(record, node, RecordDelay::Kind::kNoOutcome, unserved, limit_ns)) {
+        log_.add_breach(make_breach(kNoOutcome, record, overrun->interval),
                         "the record of trigger_cycle {} stayed pending for {:.0f} ms in which no archive worked and {} "
                         "could report it lost; the limit is {:.0f} ms",
-                        record.trigger_cycle, to_ms(overrun->get_duration_ns()), evidence_.get_node_name(node),
-                        to_ms(limit_ns));
+                        record.trigger_cycle, to_ms(overrun->interval.get_duration_ns()), evidence_.get_node_name(node),
+                        to_ms(overrun->limit_ns));
         return;
       }
     }
@@ -424,7 +465,8 @@ class RecordChecker {
     const IntervalSet able = IntervalSet{uncopied} - has_copy - evidence_.get_unhealthy(archive) -
                              evidence_.get_unhealthy(source.archive) -
                              faults_.find_mutual_outages(source.archive, archive) - find_overflows_before_wipe(archive);
-    if (const auto overrun = judge_delays(record, archive, able)) {
+    if (const auto overrun =
+            judge_delays(record, archive, RecordDelay::Kind::kNotReplicated, able, record.time_limit_ns)) {
       log_.add_breach(
           make_breach(kNotReplicated, record, overrun->interval),
           "{} lacked the record of trigger_cycle {} for {:.0f} ms in which it could copy it; the limit is {:.0f} ms",
@@ -440,6 +482,8 @@ class RecordChecker {
   PromiseLog& log_;
   RetentionEvidence retention_;
   CapacityEvidence capacity_;
+  CarriedEvidence* next_carried_;
+  std::map<std::tuple<Cycle, NodeId, NodeId, RecordDelay::Kind>, const RecordDelay*> earlier_delays_;
   std::map<NodeId, SpoolOccupancy> spools_;
   int unchecked_count_ = 0;
 };
@@ -454,10 +498,60 @@ TimeNs compute_time_limit_ns(const StationEvidence& station, const UnitTriggers&
   return compute_record_time_limit_ns(station.plant, unit_trigger_count, station_trigger_count);
 }
 
+/// Returns `triggers` with the previous check's reports that precede the window.
+UnitTriggers add_carried_reports(const UnitEvidence& evidence, UnitTriggers triggers) {
+  const StationEvidence& station = evidence.station;
+  if (station.carried == nullptr) return triggers;
+  for (const CarriedEvidence::TriggerReport& report : station.carried->trigger_reports) {
+    const auto [start_ns, end_ns] = report.interval;
+    if (report.unit != evidence.unit || start_ns >= station.window.start_ns) continue;
+    const TimeNs crash_ns = station.faults.get_node(report.node).crashed.find_next(start_ns).start_ns;
+    std::vector<TriggerKnowledge>& knowledge = triggers[report.row.trigger_cycle];
+    // An archive's report of a complete copy is among the carried copies too.
+    std::erase_if(knowledge, [&](const TriggerKnowledge& other) {
+      return other.node == report.node && other.interval.start_ns == report.interval.start_ns &&
+             other.report.sensor == report.row.sensor && other.report.stage == report.row.stage;
+    });
+    knowledge.push_back({report.node, {start_ns, std::min(end_ns, crash_ns)}, report.row});
+  }
+  return triggers;
+}
+
+/// Returns the time limits of the records that the previous check awaited, by trigger cycle and sensor.
+std::map<std::pair<Cycle, NodeId>, TimeNs> read_awaited_limits(const UnitEvidence& evidence) {
+  std::map<std::pair<Cycle, NodeId>, TimeNs> limits_ns;
+  if (evidence.station.carried == nullptr) return limits_ns;
+  for (const CarriedEvidence::AwaitedRecord& record : evidence.station.carried->awaited_records) {
+    if (evidence.station.layout.get_unit(record.sensor) == evidence.unit)
+      limits_ns[{record.trigger_cycle, record.sensor}] = record.time_limit_ns;
+  }
+  return limits_ns;
+}
+
+/// Appends `records`, which are in the order of their triggers, and the reports of those triggers to `carried`.
+void carry_awaited_records(const UnitEvidence& evidence, const UnitTriggers& triggers,
+                           std::span<const CarriedEvidence::AwaitedRecord> records, CarriedEvidence& carried) {
+  const auto is_current = [&](const TriggerKnowledge& knowledge) {
+    return knowledge.interval.end_ns >= evidence.station.window.end_ns;
+  };
+  std::set<Cycle> cycles;
+  for (const CarriedEvidence::AwaitedRecord& record : records) {
+    if (std::ranges::none_of(triggers.at(record.trigger_cycle), is_current)) continue;
+    if (cycles.size() == kMaxAwaitedTriggerCount && !cycles.contains(record.trigger_cycle)) break;
+    cycles.insert(record.trigger_cycle);
+    carried.awaited_records.push_back(record);
+  }
+  for (const Cycle cycle : cycles) {
+    for (const auto& [node, interval, report] : triggers.at(cycle)) {
+      carried.trigger_reports.push_back({interval, report, node, evidence.unit});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAssessment& assessment,
-                                         bool lists_earlier_records) {
+                                         bool lists_earlier_records, CarriedEvidence* carried) {
   const StationEvidence& station = evidence.station;
   PromiseLog log(station, evidence.unit, assessment.get_promise(Promise::kRecords));
   const UnitTriggers triggers = read_triggers(evidence);
@@ -471,9 +565,12 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
     reports[{row.trigger_cycle, row.sensor}].push_back(&report);
     if (row.stage == RecordStage::kComplete) complete_cycles[row.sensor].insert(row.trigger_cycle);
   }
-  RecordChecker checker(evidence, triggers, log);
+  RecordChecker checker(evidence, triggers, log, carried);
+  const UnitTriggers known_triggers = add_carried_reports(evidence, triggers);
+  const std::map<std::pair<Cycle, NodeId>, TimeNs> awaited_limits_ns = read_awaited_limits(evidence);
+  std::vector<CarriedEvidence::AwaitedRecord> awaited_records;
   std::vector<RecordOutcome> outcomes;
-  for (const auto& [trigger_cycle, knowledge] : triggers) {
+  for (const auto& [trigger_cycle, knowledge] : known_triggers) {
     // The history has no checksums for the records of an earlier run.
     if (trigger_cycle < station.plant.timing.first_cycle) continue;
     const TimeInterval capture = get_capture_interval(evidence, trigger_cycle);
@@ -500,12 +597,21 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       if (retention_count > 0 && !std::ranges::all_of(record.reports, is_superseded))
         std::erase_if(record.reports, is_superseded);
       if (capture.start_ns < station.window.start_ns && !lists_earlier_records) {
+        record.known_from_ns = station.window.start_ns;
+        const auto awaited = awaited_limits_ns.find({trigger_cycle, sensor});
+        if (awaited != awaited_limits_ns.end()) {
+          record.time_limit_ns = std::max(record.time_limit_ns, awaited->second);
+          checker.check_time_to_outcome(record);
+        }
         checker.check_earlier_record(record);
+        if (awaited == awaited_limits_ns.end()) continue;
       } else {
         outcomes.push_back(checker.check_record(record));
       }
+      if (record.reports.empty()) awaited_records.push_back({trigger_cycle, record.time_limit_ns, sensor});
     }
   }
+  if (carried != nullptr) carry_awaited_records(evidence, known_triggers, awaited_records, *carried);
   assessment.metrics.records_complete = std::ranges::count(outcomes, RecordStage::kComplete, &RecordOutcome::stage);
   assessment.metrics.records_lost = std::ranges::count(outcomes, RecordStage::kLost, &RecordOutcome::stage);
   assessment.metrics.records_pending = std::ranges::count(outcomes, RecordStage::kTriggered, &RecordOutcome::stage);

@@ -382,6 +382,80 @@ TEST(CarriedEvidence, CountsAPendingRecordThatCompletesAfterTheLongestLeadIn) {
   EXPECT_EQ(result.records.at(0).copy_count, 2);
 }
 
+/// Expects `expected` of the whole check, and the same verdict and breach count of a check in `window_ends_ms`.
+void expect_record_violations(SyntheticRun& run, std::initializer_list<int> window_ends_ms,
+                              const std::set<std::string>& expected) {
+  const CheckResult whole = run.write_and_check();
+  const CheckResult windowed = check_in_windows(run, window_ends_ms);
+  EXPECT_EQ(list_violations(whole), expected);
+  EXPECT_EQ(list_violations(windowed), expected);
+  EXPECT_EQ(windowed.get_promise(Promise::kRecords).verdict, whole.get_promise(Promise::kRecords).verdict);
+  EXPECT_EQ(windowed.get_promise(Promise::kRecords).violation_count,
+            whole.get_promise(Promise::kRecords).violation_count);
+}
+
+TEST(CarriedEvidence, FindsARecordThatStallsAfterTheLongestLeadIn) {
+  // The time limit of about 2 s begins at 123 s, when the fault ends.
+  for (const int complete_ms : {124'500, 125'500}) {
+    LateRecordRun run(
+        "event = [{at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = "
+        "122990}]");
+    run.add_row("u01.c1", 101, RecordObservation{100});
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+      for (const char* const archive : {"archive1", "archive2"})
+        run.add_complete_record(archive, sensor, 100, complete_ms);
+    }
+    expect_record_violations(
+        run, {122'000, 124'000, 126'000},
+        complete_ms < 125'000 ? std::set<std::string>() : std::set<std::string>{"records stalled fail"});
+  }
+}
+
+TEST(CarriedEvidence, FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn) {
+  SyntheticRun run(R"(event = [
+      {at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = 122990},
+      {at_ms = 123000, type = 'pause', target = 'archive*', duration_ms = 4000}])",
+                   {"duration_ms=128000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
+                    "recorder.pre_trigger_ms=20", "recorder.post_trigger_ms=30"});
+  run.add_row("u01.c1", 101, RecordObservation{100});
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"}) run.add_complete_record(archive, sensor, 100, 127'500);
+  }
+  expect_record_violations(run, {122'000, 124'000, 128'000}, {"records no_outcome fail"});
+}
+
+TEST(CarriedEvidence, JudgesATimeLimitThatIsLongerThanTheLeadIn) {
+  // The records of a second archive are late from about 40 s on.
+  for (const int copy_ms : {35'000, 45'000}) {
+    SyntheticRun run("",
+                     {"duration_ms=50000", "plant.sensors_per_unit=3", "plant.bridges_per_unit=2",
+                      "recorder.pre_trigger_ms=2000", "recorder.post_trigger_ms=1300", "recorder.dump_rate_mbit_s=1"});
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+      run.add_complete_record("archive1", sensor, 2100, 3500);
+      run.add_complete_record("archive2", sensor, 2100, copy_ms);
+    }
+    expect_record_violations(
+        run, {22'000, 30'000, 38'000, kDurationMs},
+        copy_ms < 40'000 ? std::set<std::string>() : std::set<std::string>{"records not_replicated fail"});
+  }
+}
+
+TEST(CarriedEvidence, LeavesALateRecordUndecidedIfTheFindingsLackItsDelays) {
+  LateRecordRun synthetic_run(
+      "event = [{at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = "
+      "124000}]");
+  synthetic_run.add_row("u01.c1", 101, RecordObservation{100});
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"})
+      synthetic_run.add_complete_record(archive, sensor, 100, 125'000);
+  }
+  CheckResult earlier = check_in_windows(synthetic_run, {122'000});
+  earlier.carried = std::make_shared<CarriedEvidence>(CarriedEvidence{.firings = earlier.carried->firings});
+  StoredRun run(synthetic_run.get_directory());
+  const CheckResult result = extend_result(earlier, run, {from_ms(102'000), from_ms(126'000)}, 1);
+  EXPECT_EQ(result.get_promise(Promise::kRecords).verdict, Verdict::kUndecided);
+}
+
 TEST(CarriedEvidence, CountsALateCompletionBehindTheListedRecords) {
   LateRecordRun synthetic_run("event = [{at_ms = 10, type = 'isolate', target = 'u01.s1', duration_ms = 124000}]");
   synthetic_run.add_lost_record("u01.s1", 100, 1200, RecordLossReason::kSourceUnreachable);

@@ -1,0 +1,16 @@
+# A long run passed with a record beyond its time limit
+
+- **Found by** a model that read the [fix for slow records](slow-record-stays-pending-in-long-run.md). The check in windows gave `pass`, and
+  the whole check `stalled`, `no_outcome` or `not_replicated`.
+- **Cause.** That fix counted a late completion, but no check judged the time limit after the longest lead-in of 120 s. Independently of it,
+  the time without a second copy counted only from each window's start, so a limit longer than the window was never exceeded.
+- **Fix.** A check carries the records without an outcome, who knows their triggers, and each delay that is still running, with its start,
+  limit and backlog. The next check continues them. A pending record that was not carried stays pending, so the run is `undecided`.
+- **Options.** `undecided` for every record that is pending for 120 s would have undone the earlier fix. Recomputing a delay from the events
+  would fail healthy runs, because ended events are deleted with their log.
+- **Cost.** Three more lists in the findings, which older ones lack: 24 bytes for each such record, 56 for each report of its trigger and 64
+  for each delay. They are empty while no record is under way.
+- **What remains.** Beyond 256 triggers of a unit, or if all nodes forgot a trigger, the delay of a record that was reported `not_archived` is
+  not judged after 120 s. Second copies are judged only for the newest 256 triggers.
+- **Test.** `CarriedEvidence.FindsARecordThatStallsAfterTheLongestLeadIn`, `FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn`,
+  `JudgesATimeLimitThatIsLongerThanTheLeadIn` and `LeavesALateRecordUndecidedIfTheFindingsLackItsDelays`. All gave `pass` without the fix.
