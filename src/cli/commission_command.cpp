@@ -2,6 +2,7 @@
 #include "commission/commissioning_report.h"
 #include "config/names.h"
 #include "config/operating_point_error.h"
+#include "config/plant_file.h"
 #include "core/error.h"
 #include "plugin/library.h"
 
@@ -32,6 +33,7 @@ class CommissionCommand : public Subcommand {
       throw InputError("--unit {0}: the plant's units are {1}u01 to {1}{2}", unit_name_,
                        get_station_prefix(scenario.plant.station_count, station),
                        get_unit_name(scenario.plant.layout.unit_count - 1));
+    reject_overrides_hidden_for_unit(scenario_options_.overrides, scenario.plant, *unit);
     load_plugins(scenario, scenario_options_.overrides);
     options_.unit = *unit;
     const CommissioningResult result = commission_unit(scenario, options_);

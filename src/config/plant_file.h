@@ -16,6 +16,10 @@ namespace peerex {
 [[nodiscard]] std::vector<std::pair<const toml::node*, bool>> list_unit_overrides(TableReader& root,
                                                                                   const PlantConfig& plant);
 
+/// Throws InputError if `overrides` has a plant-wide value in place of which a file gives `unit` another one. `plant`
+/// is one station's, and was read with `overrides`.
+void reject_overrides_hidden_for_unit(std::span<const std::string> overrides, const PlantConfig& plant, UnitId unit);
+
 /// Returns the TOML tables in which `plant` differs from the reference plant.
 [[nodiscard]] std::string format_plant(const PlantConfig& plant);
 

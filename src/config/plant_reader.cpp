@@ -129,6 +129,12 @@ void check_unit(const TableReader& tables, const UnitConfig& config, UnitId unit
                    error->message);
 }
 
+std::string format_unit_value(UnitConfig unit, const std::string& key) {
+  TableWriter values;
+  visit_unit_sections(unit, values);
+  return values.remove_key(key);
+}
+
 /// Sets common_unit, own_unit_keys and the units' globs.
 void read_unit_levels(TableReader& root, PlantConfig& plant) {
   visit_unit_sections(plant.common_unit, root);
@@ -277,11 +283,6 @@ std::set<std::filesystem::path> list_plugins(const PlantConfig& plant) {
 }
 
 std::vector<std::pair<const toml::node*, bool>> list_unit_overrides(TableReader& root, const PlantConfig& plant) {
-  const auto format_value = [](UnitConfig unit, const std::string& key) {
-    TableWriter values;
-    visit_unit_sections(unit, values);
-    return values.remove_key(key);
-  };
   std::vector<std::pair<const toml::node*, bool>> overrides;
   for (const char* const section : {"generator", "governor", "regulator"}) {
     for (const std::string& name : root.get_table(section).list_dotted_keys()) {
@@ -296,13 +297,34 @@ std::vector<std::pair<const toml::node*, bool>> list_unit_overrides(TableReader&
                          });
       const auto is_from_file = [](const toml::node* node) { return node != nullptr && !is_override(node->source()); };
       const auto differs = [&](const UnitConfig& unit) {
-        return format_value(unit, key) != format_value(plant.common_unit, key);
+        return format_unit_value(unit, key) != format_unit_value(plant.common_unit, key);
       };
       overrides.emplace_back(
           value, !std::ranges::all_of(own_values, is_from_file) || std::ranges::none_of(plant.units, differs));
     }
   }
   return overrides;
+}
+
+void reject_overrides_hidden_for_unit(std::span<const std::string> overrides, const PlantConfig& plant, UnitId unit) {
+  const auto own_keys = plant.own_unit_keys.find(unit);
+  if (overrides.empty() || own_keys == plant.own_unit_keys.end()) return;
+  std::vector<toml::table> documents;
+  std::ranges::transform(overrides, std::back_inserter(documents), parse_override);
+  TableReader root(documents);
+  std::set<std::string> file_keys = own_keys->second;
+  apply_named_tables(root.get_table("unit"), NameTable::list_units(plant.layout),
+                     [&](TableReader table, Target target, const OptionalGlob&) {
+                       if (target.index != unit) return;
+                       for (const std::string& key : table.list_dotted_keys()) file_keys.erase(key);
+                     });
+  for (const std::string& key : file_keys) {
+    const toml::node* const value = root.find_value(key);
+    if (value == nullptr || format_unit_value(plant.units.at(unit), key) == format_unit_value(plant.common_unit, key))
+      continue;
+    throw InputError("{0}: has no effect on {1}, because the file gives that unit its own value; set unit.{1}.{2}",
+                     format_location(value->source()), get_unit_name(unit), key);
+  }
 }
 
 PlantConfig read_plant(TableReader& root) {

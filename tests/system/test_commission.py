@@ -136,3 +136,13 @@ def test_limit_cycle_of_a_limiter_fails_its_procedure(procedure):
         regulator = { kpr = 80, ta = 0.005, reactive_current_gain = 10 }""")
     result = run_peerex("commission", scenario, "--procedure", procedure, "--output", "out", expected_status=1)
     assert "undamped oscillation" in result.stdout
+
+
+def test_plant_wide_override_that_the_tested_unit_replaces_is_refused():
+    scenario = write_scenario("plant.unit_count = 2\nunit.u01.generator.h = 3")
+    command = ("commission", scenario, "--procedure", "steady_state", "--force", "--output", "out")
+    result = run_peerex(*command, "--set", "generator.h=4", expected_status=2)
+    assert "--set generator.h=4: has no effect on u01" in result.stderr
+    run_peerex(*command, "--set", "generator.h=3")
+    run_peerex(*command, "--set", "generator.h=4", "--unit", "u02")
+    run_peerex(*command, "--set", "generator.h=4", "--set", "unit.u01.generator.h=5")
