@@ -8,6 +8,8 @@
   limit and backlog. The next check continues them. A pending record that was not carried stays pending, so the run is `undecided`.
 - **Options.** `undecided` for every record that is pending for 120 s would have undone the earlier fix. Recomputing a delay from the events
   would fail healthy runs, because ended events are deleted with their log.
+- **A false fail on the way.** With 300 triggers and a wiped archive, the other archive seemed to lack a record whose report was no longer
+  carried. The carried locations now count as copies (`CarriedEvidence.KnowsACopyWhoseReportIsNoLongerCarried`).
 - **Cost.** Three more lists in the findings, which older ones lack: 24 bytes for each such record, 56 for each report of its trigger and 64
   for each delay. They are empty while no record is under way.
 - **What remains.** Beyond 256 triggers of a unit, or if all nodes forgot a trigger, the delay of a record that was reported `not_archived` is

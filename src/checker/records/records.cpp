@@ -452,12 +452,25 @@ class RecordChecker {
     }
   }
 
+  /// Returns whether `archive` had the record at the end of the previous check, whose report may not be carried.
+  [[nodiscard]] bool has_carried_location(const RecordEvidence& record, NodeId archive) const {
+    if (station_.carried == nullptr) return false;
+    const auto get_key = [](const auto& element) { return std::pair(element.trigger_cycle, element.sensor); };
+    const auto& locations = station_.carried->record_locations;
+    const auto location = std::ranges::lower_bound(locations, get_key(record), {}, get_key);
+    return location != locations.end() && get_key(*location) == get_key(record) &&
+           (location->archive_mask & (1U << station_.layout.get_role_index(archive))) != 0;
+  }
+
   void check_replication(const RecordEvidence& record, const ArchiveReport& source, NodeId archive) {
     const ArchiveReport* const copy = find_kept_copy(record, archive);
     if (copy == nullptr && exceeds_capacity(record, archive)) return;
     const TimeInterval uncopied{std::max(source.time_ns, station_.window.start_ns),
                                 copy != nullptr ? copy->time_ns : station_.window.end_ns};
     IntervalSet has_copy;
+    if (const TimeNs start_ns = station_.window.start_ns;
+        record.capture.start_ns < start_ns && has_carried_location(record, archive))
+      has_copy.add({start_ns, find_wipe_time(faults_, {.archive = archive, .time_ns = start_ns})});
     for (const ArchiveReport* report : record.reports) {
       if (report->archive == archive && is_complete(*report))
         has_copy.add({report->time_ns, find_wipe_time(faults_, *report)});

@@ -440,6 +440,23 @@ TEST(CarriedEvidence, JudgesATimeLimitThatIsLongerThanTheLeadIn) {
   }
 }
 
+TEST(CarriedEvidence, KnowsACopyWhoseReportIsNoLongerCarried) {
+  LongRun synthetic_run(
+      "event = [{at_ms = 43000, type = 'crash', target = 'archive2', disk = 'empty', duration_ms = 10}]");
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    for (const char* const archive : {"archive1", "archive2"})
+      synthetic_run.add_complete_record(archive, sensor, 100, 150);
+    synthetic_run.add_complete_record("archive2", sensor, 100, 43'500);
+  }
+  CheckResult earlier = check_in_windows(synthetic_run, {22'000, 42'000});
+  // As after 256 newer triggers.
+  auto carried = std::make_shared<CarriedEvidence>(*earlier.carried);
+  carried->record_copies.clear();
+  earlier.carried = std::move(carried);
+  StoredRun run(synthetic_run.get_directory());
+  EXPECT_THAT(list_violations(extend_result(earlier, run, {from_ms(22'000), from_ms(kDurationMs)}, 1)), IsEmpty());
+}
+
 TEST(CarriedEvidence, LeavesALateRecordUndecidedIfTheFindingsLackItsDelays) {
   LateRecordRun synthetic_run(
       "event = [{at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = "
