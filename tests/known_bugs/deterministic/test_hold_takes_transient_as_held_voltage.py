@@ -1,4 +1,4 @@
-"""A unit in `hold` that stays within 0.01 pu of its reference after it has reclosed must not fail `voltage_not_held`."""
+"""A unit in `hold` that stays within 0.01 pu of its reference must not fail `voltage_not_held`."""
 
 import csv
 import subprocess
@@ -25,7 +25,8 @@ def check_bug(directory):
     result = subprocess.run([PROGRAM, "run", scenario_path, "--runtime", "inprocess", "--jobs", "1", "--output",
                              output_directory], capture_output=True, text=True)
     assert result.returncode in (0, 1), result.stderr
-    table = subprocess.run([PROGRAM, "export", output_directory, "machines"], capture_output=True, text=True, check=True)
+    table = subprocess.run([PROGRAM, "export", output_directory, "machines"], capture_output=True, text=True,
+                           check=True)
     error_pu = max(abs(float(row["voltage_pu"]) - float(row["reference_pu"]))
                    for row in csv.DictReader(table.stdout.splitlines())
                    if row["unit"] == "u01" and float(row["time_us"]) > 39e6)
