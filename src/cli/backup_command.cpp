@@ -1,9 +1,9 @@
 #include <fmt/chrono.h>
 
 #include "cli/plant_command.h"
+#include "cli/running_hosts.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
-#include "operator/client/gateway_client.h"
 #include "operator/plant/control_socket.h"
 #include "operator/runner/backup_content.h"
 
@@ -11,7 +11,7 @@ namespace peerex {
 namespace {
 
 void reject_outdated_host(const PlantDirectory& directory) {
-  if (const std::optional<std::string> address = GatewayClient::find_running_host(directory)) {
+  if (const std::optional<std::string> address = find_running_host(directory)) {
     throw InputError(
         "the plant is running at {}, so the host in {} may lack some of its data; back it up on a running host",
         *address, directory.get_path().string());

@@ -7,6 +7,7 @@
 #include "cli/directory_watchdog.h"
 #include "cli/plant_command.h"
 #include "cli/run_command.h"
+#include "cli/running_hosts.h"
 #include "config/text_input.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
@@ -14,6 +15,7 @@
 #include "operator/distributed/plant_host.h"
 #include "operator/runner/backup_file.h"
 #include "operator/runner/cascade_runner.h"
+#include "operator/runner/plant_volumes.h"
 #include "plugin/library.h"
 
 namespace peerex {
@@ -140,12 +142,15 @@ class UpCommand : public PlantCommand {
     }
     if (placement_path_.empty()) {
       PlantRunner runner(directory, std::move(scenario), plant_);
+      record_volumes(directory);
       return start_process(runner.get_front_end_options(), "The plant", [&](const auto& on_ready) {
         return runner.run_until_stopped(options, run, [&] { on_ready(true); });
       });
     }
     const Placement placement = load_placement(placement_path_, scenario.plant, LauncherSettings::kNone, true);
     HostDirectory host(directory, scenario, placement, placement.find_host(host_name_), plant_);
+    record_volumes(directory);
+    record_placement_path(directory, placement_path_);
     if (placement.hosts.size() < 3) {
       options.on_warning(
           fmt::format("this placement has no failover, because it has fewer than three hosts: the plant stops while "

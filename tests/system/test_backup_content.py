@@ -17,6 +17,7 @@ from namespaces import require_namespace
 from program import PROGRAM, run_peerex, wait_until
 from running_plant import SMALL_PLANT, TIMEOUT_S, RunningPlant, start_plant
 from stored_state import TINY_PLANT, check_content, read_content, start_all_hosts, unpack_fixture
+from test_host_disk import mount_privately
 
 SHARD_COUNT = 4
 
@@ -70,6 +71,64 @@ def test_backup_fails_without_a_volume(name, is_link):
     result = subprocess.run([PROGRAM, "backup", "plant.tar.zst", "--directory", "plant"],
                             capture_output=True, text=True)
     assert result.returncode in (2, 3) and name in result.stderr and not list(Path().glob("plant.tar*"))
+
+
+def test_backup_fails_if_no_controller_of_a_unit_has_a_store():
+    unpack_fixture("plant_of_release_0_4_0")
+    *paths, last_path = Path("plant/nodes").glob("u01.c?/setpoint.store")
+    for path in paths:
+        path.unlink()
+    copy_plant()
+    last_path.unlink()
+    assert "u01.c1 lacks" in run_peerex("backup", "x.tar.zst", "--directory", "plant", expected_status=2).stderr
+
+
+@pytest.mark.parametrize("name", ["nodes/archive1", "nodes/u01.c2", "nodes/gateway1", "operator/ended"])
+def test_backup_fails_while_a_volume_of_the_latest_run_is_unmounted(name):
+    unpack_fixture("backup_of_release_0_4_0")
+    run_peerex("restore", "plant.tar.zst", "--directory", "plant")
+    path = Path("plant", name)
+    path.rename("volume")
+    path.mkdir()
+    with mount_privately(f"mount --bind volume {path}") as mount:
+        def run_command(*arguments, expected_status=0):
+            nsenter = ["nsenter", "--target", mount.parts[2], "--user", "--mount", "--preserve-credentials", "--wd"]
+            result = subprocess.run([*nsenter, *map(str, arguments)], capture_output=True, text=True, timeout=TIMEOUT_S)
+            assert expected_status in (None, result.returncode), result.stderr
+            return result
+
+        def check_backup(file_name):
+            arguments = [PROGRAM, "backup", file_name, "--directory", "plant"]
+            run_command("umount", "--lazy", path)
+            assert f"{name} is absent" in run_command(*arguments, expected_status=2).stderr
+            run_command("mount", "--bind", "volume", path)
+            run_command(*arguments)
+
+        output = run_command(PROGRAM, "up", "--jobs", 1, "--directory", "plant").stdout
+        plant = RunningPlant(Path("plant").resolve(), output)
+        try:
+            check_backup("running.tar.zst")
+            run_command(PROGRAM, "down", "--directory", "plant", expected_status=None)
+        finally:
+            plant.kill_processes()
+        run_command("umount", "--lazy", path)
+        # The running plant may have written to the mount point.
+        run_command("find", path, "-mindepth", 1, "-delete")
+        run_command("mount", "--bind", "volume", path)
+        check_backup("stopped.tar.zst")
+
+
+def test_killed_backup_leaves_no_file():
+    unpack_fixture("plant_of_release_0_4_0")
+    Path("output").mkdir()
+    # A lease makes the command wait when it opens this record.
+    with open(next(Path("plant/nodes/archive1/records").iterdir())) as record:
+        fcntl.fcntl(record, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(record, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with subprocess.Popen([PROGRAM, "backup", "output/plant.tar.zst", "--directory", "plant"]) as process:
+            wait_until(lambda: fcntl.fcntl(record, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
+            process.kill()
+    assert not os.listdir("output")
 
 
 def test_backup_of_a_running_plant_has_the_units_that_its_run_leaves_out():
@@ -129,8 +188,25 @@ def test_stopped_host_refuses_a_backup_while_the_others_run_and_otherwise_dates_
         hosts.start_hosts("a", "b")
         for name in "ab":
             hosts.wait_for_status(name)
+        run_peerex("fault", "crash", "gateway*", "--directory", "a")
         error = run_peerex("backup", "second.tar.zst", "--directory", "c", expected_status=2).stderr
         assert "the plant is running at" in error and not Path("second.tar.zst").exists()
+
+
+@pytest.mark.parametrize("has_same_key", [True, False])
+def test_another_plant_on_the_same_ports_does_not_prevent_the_backup_of_a_stopped_host(has_same_key):
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.plant_arguments = TINY_PLANT
+        start_all_hosts(hosts)
+        stop_plant(hosts)
+        for name in "abc":
+            Path(name).rename(f"first_{name}")
+        start_all_hosts(hosts)
+        if not has_same_key:
+            # The running hosts have loaded the old key.
+            Path("plant.key").unlink()
+            run_peerex("keygen", "plant.key")
+        assert "cannot ask" not in run_peerex("backup", "plant.tar.zst", "--directory", "first_c").stderr
 
 
 def test_backup_that_tar_has_unpacked_starts_with_its_settings():

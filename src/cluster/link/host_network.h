@@ -116,6 +116,9 @@ class HostNetwork {
   [[nodiscard]] RejectedDatagramCounts get_rejected_counts() const;
 
   void set_phase(HostPhase phase);
+  /// Sets the reply to a connection whose first message has one byte, which any holder of the key can send. Initially
+  /// 0.
+  void set_plant_identifier(std::uint64_t identifier);
 
   /// Names the peer on standard error every few seconds. Throws InputError if the peer runs something else, and
   /// otherwise after its exit or the shutdown timeout.

@@ -21,10 +21,6 @@ class GatewayClient {
   /// units. Those of the directory's own host come first, because another host's address can serve another plant.
   explicit GatewayClient(const PlantDirectory& directory, const std::string& unit_name = "");
 
-  /// For the directory of a stopped host: returns the address of another host at which a plant on several hosts
-  /// answers.
-  [[nodiscard]] static std::optional<std::string> find_running_host(const PlantDirectory& directory);
-
   /// The selected gateway's status document, from the construction.
   [[nodiscard]] const nlohmann::json& get_status() const { return status_; }
   [[nodiscard]] std::string get_console_url() const;

@@ -69,6 +69,7 @@ class PlantHost {
              .on_join =
                  [this](const SharedState& state) {
                    monitor_.update_report([&](ReplicaReport& report) { report.plant_identifier = state.identifier; });
+                   network_.set_plant_identifier(state.identifier);
                  }}),
         router_(host.get_control_listener(), network_, replication_, monitor_,
                 host.get_front_end_options().log_timeout->count()),

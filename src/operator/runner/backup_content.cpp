@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <ranges>
 #include <set>
 
 #include "config/scenario.h"
@@ -11,6 +12,7 @@
 #include "operator/plant/durable_files.h"
 #include "operator/runner/cycle_marker.h"
 #include "operator/runner/ended_runs.h"
+#include "operator/runner/plant_volumes.h"
 #include "operator/service/settled_records_file.h"
 
 namespace peerex {
@@ -61,13 +63,26 @@ void add_unused_disks(BackupFiles& files, const PlantDirectory& directory, const
 /// The mount point of an absent volume is an empty directory, so only the plant's other files tell that data is
 /// missing.
 void reject_missing_disks(const BackupFiles& files, const PlantDirectory& directory, const Layout& layout) {
-  const auto require_file = [&](const fs::path& name) {
+  const auto has_file = [&](const fs::path& name) {
     const std::string prefix = name / "";
-    if (const auto file = files.lower_bound(prefix); file != files.end() && file->first.starts_with(prefix)) return;
+    const auto file = files.lower_bound(prefix);
+    return file != files.end() && file->first.starts_with(prefix);
+  };
+  const auto require_file = [&](const fs::path& name) {
+    if (has_file(name)) return;
     throw InputError("{} lacks the plant's files; mount its volume or, if that is lost, start the plant first",
                      (directory.get_path() / name).string());
   };
   if (files.contains("operator/identity.json")) require_file("nodes");
+  for (int unit = 0; unit < layout.unit_count; ++unit) {
+    const auto get_disk_name = [&](int index) {
+      return PlantDirectory({}).get_node_directory(layout, layout.get_node(NodeRole::kController, unit, index));
+    };
+    // A fault can have erased some of a unit's disks, and a unit that has never run has no directories.
+    if (exists(directory.get_path() / get_disk_name(0)) &&
+        std::ranges::none_of(std::views::iota(0, layout.controllers_per_unit), has_file, get_disk_name))
+      require_file(get_disk_name(0));
+  }
   if (exists(directory.get_audit_directory())) require_file(PlantDirectory({}).get_audit_directory());
   unsigned archive_mask = 0;
   for (const SettledRecord& record :
@@ -100,6 +115,7 @@ void add_running_disks(BackupFiles& files, const PlantDirectory& directory, cons
     for (const SavedFile& file : disk) files[node_path / file.path] = [&] { return read_saved_text(file, checkpoint); };
   }
   add_unused_disks(files, directory, layout);
+  reject_absent_volumes(directory, true);
 }
 
 void back_up_stopped_plant(const PlantDirectory& directory, const fs::path& path) {
@@ -118,6 +134,7 @@ void back_up_stopped_plant(const PlantDirectory& directory, const fs::path& path
   for (int node = 0; node < plant.layout.get_node_count(); ++node)
     add_tree(files, directory.get_path(), PlantDirectory({}).get_node_directory(plant.layout, node));
   add_unused_disks(files, directory, plant.layout);
+  reject_absent_volumes(directory, false);
   reject_missing_disks(files, directory, plant.layout);
   BackupOutput output(path);
   write_backup(output.get_file(), path, files);

@@ -122,18 +122,29 @@ void verify_files(const fs::path& path, const json& checksums, const std::string
 
 }  // namespace
 
-BackupOutput::BackupOutput(fs::path path) : path_(std::move(path)), temporary_path_(path_.string() + ".XXXXXX.tmp") {
+BackupOutput::BackupOutput(fs::path path) : path_(std::move(path)) {
   if (exists(symlink_status(path_))) reject_existing_file(path_);
+  // A file without a name disappears however the process ends. NFS and FAT have none.
+  if (const int file = open(absolute(path_).parent_path().c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600); file >= 0) {
+    file_ = FileDescriptor(file);
+    return;
+  }
+  temporary_path_ = path_.string() + ".XXXXXX.tmp";
   const std::string operation = "cannot create " + path_.string();
   file_ = FileDescriptor(check_system_call(mkostemps(temporary_path_.data(), 4, O_CLOEXEC), operation));
 }
 
-BackupOutput::~BackupOutput() { unlink(temporary_path_.c_str()); }
+BackupOutput::~BackupOutput() {
+  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+}
 
 void BackupOutput::commit() {
   const std::string operation = "cannot write " + path_.string();
   check_system_call(fdatasync(file_.get()), operation);
-  int result = renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_NOREPLACE);
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file_.get());
+  int result = temporary_path_.empty()
+                   ? linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path_.c_str(), AT_SYMLINK_FOLLOW)
+                   : renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_NOREPLACE);
   // NFS lacks that flag, and FAT lacks links.
   if (result != 0 && errno == EINVAL) result = link(temporary_path_.c_str(), path_.c_str());
   if (result != 0 && errno == EEXIST) reject_existing_file(path_);

@@ -7,6 +7,7 @@
 #include "core/file_tree.h"
 #include "history/unavailable_files.h"
 #include "operator/runner/earlier_runs.h"
+#include "operator/runner/plant_volumes.h"
 #include "simulator/runner/run_directory.h"
 
 namespace peerex {
@@ -120,6 +121,7 @@ void finish_ended_run(const PlantDirectory& directory, const PlantDirectory& end
     sync_directory(path);
   }
   move_initial_state(directory, ended_run.get_path());
+  record_volumes(directory);
 }
 
 void repair_ended_runs(const PlantDirectory& directory) {

@@ -79,13 +79,11 @@ static int has_fault(const char* function, int descriptor, const char* path) {
 
 #define CALL_NEXT(function, ...) ((__typeof__(&function))dlsym(RTLD_NEXT, #function))(__VA_ARGS__)
 
-#define INTERCEPT(type, function, descriptor, path, parameters, ...)                       \
-  type function parameters {                                                               \
-    return has_fault(#function, descriptor, path) ? -1 : CALL_NEXT(function, __VA_ARGS__); \
-  }
+#define INTERCEPT(type, function, descriptor, path, parameters, ...) \
+  type function parameters { return has_fault(#function, descriptor, path) ? -1 : CALL_NEXT(function, __VA_ARGS__); }
 
 static int open_at(int directory, const char* path, int flags, va_list arguments) {
-  const int creates = (flags & O_CREAT) != 0;
+  const int creates = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
   const unsigned mode = creates ? va_arg(arguments, unsigned) : 0;
   if (has_fault(creates ? "create" : "open", directory, path)) return -1;
   return (int)syscall(SYS_openat, directory, path, flags, mode);
@@ -125,5 +123,5 @@ INTERCEPT(int, unlinkat, directory, path, (int directory, const char* path, int 
 INTERCEPT(int, rename, AT_FDCWD, path, (const char* source, const char* path), source, path)
 INTERCEPT(int, link, AT_FDCWD, path, (const char* source, const char* path), source, path)
 INTERCEPT(int, symlink, AT_FDCWD, path, (const char* target, const char* path), target, path)
-INTERCEPT(int, linkat, directory, path, (int from, const char* source, int directory, const char* path, int flags), from,
-          source, directory, path, flags)
+INTERCEPT(int, linkat, directory, path, (int from, const char* source, int directory, const char* path, int flags),
+          from, source, directory, path, flags)
