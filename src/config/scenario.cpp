@@ -185,7 +185,8 @@ Scenario load_scenario(const std::filesystem::path& path, std::span<const std::s
 }
 
 Scenario load_input_scenario(const std::filesystem::path& path, std::span<const std::string> overrides) {
-  return read_scenario_file(path, overrides, false);
+  // A run dates a failure that it notices in its last cycle at its end.
+  return read_scenario_file(path, overrides, path.filename() == "replay.toml");
 }
 
 Scenario parse_scenario(std::string_view text, std::span<const std::string> overrides) {

@@ -208,8 +208,8 @@ def is_execution_excused(unit: UnitHistory, attempt: Attempt, attempts: list[Att
         if end_us >= unit.run.duration_us or not can_reach_quorum(unit, premise, attempt, end_us):
             return True
     return names_replaced_version(unit, attempt) or (attempt.reason == "request_id_expired" and any(
-        other.request_id != attempt.request_id and other.sent_time < attempt.replied_time
-        and other.replied_time > attempt.sent_time for other in attempts))
+        other.request_id != attempt.request_id and other.reason != "abandoned"
+        and other.sent_time < attempt.replied_time and other.replied_time > attempt.sent_time for other in attempts))
 
 
 def can_reach_quorum(unit: UnitHistory, premise: Premise, attempt: Attempt, end_us: float) -> bool:

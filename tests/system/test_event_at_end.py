@@ -27,3 +27,8 @@ def test_replay_omits_a_repetition_at_the_end():
     run_peerex("run", scenario, "--runtime", "inprocess", "--output", "out")
     assert Path("out/replay.toml").read_text().count("[[event]]") == 1
     run_peerex("run", "out/replay.toml", "--runtime", "inprocess", "--output", "replay")
+
+
+def test_replay_file_may_have_an_event_at_the_end():
+    scenario = write_scenario(PLANT + 'event = [{ at_ms = 100, type = "crash", target = "u01.c1" }]', "replay.toml")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "out")

@@ -12,6 +12,7 @@ from program import PROGRAM, SOURCE_DIRECTORY
 BUG_DIRECTORY = SOURCE_DIRECTORY / "tests/known_bugs"
 SEARCH_PATH = f"{BUG_DIRECTORY}:{SOURCE_DIRECTORY}/tests/system"
 BUG_STATUS = 10
+INCOMPLETE_STATUS = 11
 IS_CONTROL = bool(os.environ.get("PEEREX_CONTROL"))
 
 pytestmark = pytest.mark.known_bug
@@ -43,6 +44,6 @@ def test_bug_is_absent(path):
     last_line = result.stdout.strip().rpartition("\n")[2]
     if result.returncode == BUG_STATUS:
         raise KnownBugError(last_line)
-    if result.returncode != 0 and path.parent.name == "timing":
+    if result.returncode == INCOMPLETE_STATUS and path.parent.name == "timing" and not IS_CONTROL:
         pytest.skip(f"{path.stem} did not reach its trigger: {last_line}")
     assert result.returncode == 0, last_line

@@ -76,7 +76,10 @@ class HostRun final : RunActions {
       if (receiver_error_) std::rethrow_exception(receiver_error_);
       for (const StationOutput& output : outputs) drivers_[output.station].handle_output(output, status);
       if (status.state != state_) apply_state(*status.state);
-      if (state_ && state_->has_ended && (status.live_hosts & ~status.current_hosts).none()) return *state_;
+      if (state_ && state_->has_ended && (status.live_hosts & ~status.current_hosts).none()) {
+        if (!awaits_starting_host(status)) return *state_;
+        continue;
+      }
       if (network_ != nullptr && status.is_updated) check_other_hosts(status);
       if (rack_) rack_->check_error();
       if (!state_ || state_->has_ended) continue;
@@ -120,10 +123,24 @@ class HostRun final : RunActions {
     receiver_error_ = std::current_exception();
   }
 
+  /// Hosts that resume an ended run are done at once. One that starts a moment later needs them to confirm that end.
+  [[nodiscard]] bool awaits_starting_host(const ClusterStatus& status) {
+    informed_hosts_ |= status.current_hosts;
+    if (!has_resumed_end_ || read_monotonic_clock_ns() > context_.run_start_ns + placement_.failure_timeout_ns)
+      return false;
+    for (std::size_t host = 0; host < placement_.hosts.size(); ++host) {
+      if (host != self_ && !informed_hosts_[host] && !network_->has_peer_exited(host)) return true;
+    }
+    return false;
+  }
+
   void apply_state(const SharedState& state) {
     if (!state_ && state.has_ended && !directory_.holds_run(state.identifier))
       throw std::runtime_error("another host holds a run of this scenario that has ended; the verdict is there");
-    if (!state_) context_.run_start_ns = read_monotonic_clock_ns();
+    if (!state_) {
+      context_.run_start_ns = read_monotonic_clock_ns();
+      has_resumed_end_ = state.has_ended;
+    }
     for (int station = 0; station < std::ssize(state.executors) && !state.has_ended; ++station) {
       const auto [epoch, host, incarnation] = state.executors[station];
       if (epoch == (state_ ? state_->executors[station].epoch : 1)) continue;
@@ -229,6 +246,9 @@ class HostRun final : RunActions {
   DriverContext context_;
   std::deque<StationDriver> drivers_;
   std::optional<SharedState> state_;
+  bool has_resumed_end_ = false;
+  /// Those that have had the run's end.
+  HostSet informed_hosts_;
   TimeNs wait_start_ns_ = read_monotonic_clock_ns();
   TimeNs next_report_ns_ = wait_start_ns_ + kSecond;
   std::optional<RackThread> rack_;

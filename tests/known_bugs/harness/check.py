@@ -19,6 +19,7 @@ SEARCH_PATH = f"{SOURCE_DIRECTORY}/tests/known_bugs:{SOURCE_DIRECTORY}/tests/sys
 IS_CONTROL = "--control" in sys.argv
 # Python exits with 1 after an uncaught exception, so that status cannot stand for the bug.
 BUG_STATUS = 10
+INCOMPLETE_STATUS = 11
 TIMEOUT_S = 600
 
 Value = TypeVar("Value")
@@ -79,7 +80,8 @@ def run_in_namespaces() -> int:
 def run_check(check: Callable[[Path], Finding]) -> None:
     """Calls `check` with the empty working directory. It returns whether the bug shows, and what it has observed.
 
-    Exits with BUG_STATUS if the bug shows, with 0 if it does not, and with 1 after an exception.
+    Exits with BUG_STATUS if the bug shows, with 0 if it does not, with INCOMPLETE_STATUS after an error that
+    a slow machine can cause, and with 1 after any other exception.
     """
     if "PEEREX_CHECK_DIRECTORY" not in os.environ:
         sys.exit(run_in_namespaces())
@@ -90,8 +92,8 @@ def run_check(check: Callable[[Path], Finding]) -> None:
         has_bug, observation = check(Path.cwd())
         print(observation)
         status = BUG_STATUS if has_bug else 0
-    except Exception:
+    except Exception as error:
         traceback.print_exc(file=sys.stdout)
-        status = 1
+        status = 1 if isinstance(error, (ImportError, NameError)) else INCOMPLETE_STATUS
     # sys.exit would wait for client threads that the bug has blocked.
     os._exit(status)
