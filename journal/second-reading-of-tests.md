@@ -150,3 +150,21 @@ A model that had not written it read the change that [carries a setpoint's width
 the unit equals its twin, and the alternative in the regulator was built and failed more runs. Tests require `fail` for a smaller or an older step.
 
 It also read the tests that now wait until each thread of a frozen host has stopped, and the one that now asks a follower for a fault without a majority. Their assertions are unchanged.
+
+## The fixes of 0.4.1
+
+Each reader was a model that had not written the change.
+
+| Change | Reading | Result |
+|---|---|---|
+| Tests of the hosts' speed, membership and handover, of client limits, of workers, and of the audit log | As strict or stricter | Kept |
+| In `hold`, an excess after a limiter lets go is `limited`, and decays | Agreed: it is never `pass` | Kept |
+| A record that is pending for over 120 s of a long run passes once it completes | Objected: its lateness was not judged | The limit is now judged across windows |
+| `WindowedCheck` exempts two counts | Agreed, since verdicts and clauses are compared. It drops all voltage counts after a machine failure | Kept |
+| A return's audit entry may be missing after a failed write and a kill | Objected: avoidable | Fixed, and the allowance removed |
+| A stopped host cannot know of a later run of hosts that do not answer | Agreed for that case only | The probe of running hosts was reworked |
+| The independent check owes a gateway's lookup no acknowledgement | Agreed | Kept |
+| A checker test's plant can now reach its reactive power; a sweep's last point is just before the end | Agreed | Kept |
+| An IEC 104 execution has 400 cycles for its reply, not 100 | Agreed: it follows from the protocol | Kept, as a cost |
+| `may_expire_by_other_request` excuses the expiry of a declared station request | Wider than its cause: on used disks, and after the first window, it excuses every one. It concerns progress only | **Open.** Bound it by the version that the id names |
+| A known bug's timing-dependent script is skipped after any error | Objected: it can rot | It now fails on an import or name error, and in its control. Other exceptions still skip, because a slow machine causes them too |
