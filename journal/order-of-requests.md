@@ -24,7 +24,7 @@ None has a measurable cost in normal operation, so they were compared by the cas
 Across epochs, the time at which a replica executed a write is an upper bound on its arrival, in that replica's own clock. That errs only towards refusing, and by no more than the replica's lag.
 
 My first version always expired the earlier write, which [refused nearly all writes on a slow log](bugs/slow-log-refuses-all-steady-writes.md). Now it expires only in a stall. Otherwise the later write gets a cycle up to 40 later.
-That gap alone would not do: after a stall, a burst can keep the earlier write in its gateway's queue for longer.
+That gap alone would not do: after a stall, a burst can keep the earlier write in its gateway's queue for longer. So [a long queue expires](bugs/second-stall-lets-timed-out-writes-revert.md) in any case.
 
 The rule assumes that no client moves on within 250 ms. So a gateway must not end such a wait sooner itself.
 

@@ -27,6 +27,9 @@ TEST(TryReadFile, ThrowsAtOrBelowADanglingLink) {
 TEST(TryReadFile, ThrowsWithoutAFreeDescriptor) {
   const TemporaryDirectory directory;
   replace_file(directory.get_path() / "file", "content");
+  // UndefinedBehaviorSanitizer needs a descriptor for its first check of each dynamic type.
+  EXPECT_THROW(std::ignore = try_read_file(directory.get_path()), std::runtime_error);
+  EXPECT_THROW(std::ignore = try_read_redundant_file(directory.get_path()), std::runtime_error);
   rlimit limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit zero_limit{0, limit.rlim_max};

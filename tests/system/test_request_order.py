@@ -1,5 +1,6 @@
 """A request whose client has given up never undoes a later one, wherever it has waited."""
 
+import itertools
 import json
 import os
 import select
@@ -81,6 +82,16 @@ def test_write_that_waits_for_the_log_is_superseded_by_a_later_one(has_waiting_r
             assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
 
 
+def start_with_slow_log(hosts, delay_ms):
+    marker = Path("slow").resolve()
+    hosts.environments = dict.fromkeys("abc", {"LD_PRELOAD": build_library("slow_sync.c"),
+                                               "SLOW_SYNC_MARKER": str(marker), "SLOW_SYNC_MS": str(delay_ms)})
+    hosts.failure_timeout_ms = 10_000
+    hosts.start_hosts(*"abc")
+    wait_for_redundancy(hosts)
+    marker.touch()
+
+
 def test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow():
     def count_acknowledgements():
         with ExitStack() as stack:
@@ -91,15 +102,33 @@ def test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow():
             return sum(map(is_acknowledged, writes))
 
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
-        marker = Path("slow").resolve()
-        hosts.environments = dict.fromkeys("abc", {"LD_PRELOAD": build_library("slow_sync.c"),
-                                                   "SLOW_SYNC_MARKER": str(marker)})
-        hosts.failure_timeout_ms = 10_000
-        hosts.start_hosts(*"abc")
-        wait_for_redundancy(hosts)
-        marker.touch()
+        start_with_slow_log(hosts, 150)
         # The log's change of speed, like a pause of a loaded machine, looks like a stall at first.
         assert any(count_acknowledgements() >= 16 for _ in range(8))
+
+
+def test_burst_that_waits_for_a_slow_log_does_not_replace_a_later_write():
+    def write_after_burst():
+        with ExitStack() as stack:
+            address, token = hosts.addresses["a"], hosts.read_token("a")
+            connect_clients(hosts, "a").wait_for_document(SETPOINT_PATH)
+            old_writes = [stack.enter_context(closing(HTTPConnection(address, hosts.http_port + 1, timeout=TIMEOUT_S)))
+                          for _ in range(120)]
+            for write in old_writes:
+                body = json.dumps({"value_pu": 1.03, "request_id": f"old-{next(numbers)}"})
+                write.request("POST", f"/api/v1/{SETPOINT_PATH}", body, {"Authorization": f"Bearer {token}"})
+            time.sleep(CLIENT_TIMEOUT_S)
+            is_written = is_acknowledged(write_modbus(stack, address, hosts.modbus_port, 0.99))
+            for write in old_writes:
+                write.getresponse()
+            return is_written
+
+    numbers = itertools.count()
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        start_with_slow_log(hosts, 300)
+        for _ in range(3):
+            wait_until(write_after_burst, TIMEOUT_S)
+            assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
 
 
 @pytest.mark.parametrize("changes_executor", [False, True])

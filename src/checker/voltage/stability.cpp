@@ -170,6 +170,8 @@ StabilityResult probe_operating_point(StationModel model, TimeNs time_ns, bool h
   return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
 }
 
+constexpr double kFinalLoadBandPu = 0.02;
+
 /// Probes without limiters. At the end of the window it also probes with those that act or are going to, and judges the
 /// equilibrium itself.
 StabilityResult probe_station(const StationEvidence& station, const std::vector<Setpoint>& setpoints, TimeNs time_ns) {
@@ -191,6 +193,9 @@ StabilityResult probe_station(const StationEvidence& station, const std::vector<
   // A winding may carry an overload until it is hot, so only a protection is judged after that.
   const std::vector<Measurement>& cold = is_overloaded ? unlimited : limited;
   for (const UnitId unit : get_unit_ids(station.layout)) {
+    // The model's stations act alike, so its equilibrium says less than the last rows do once the load is final.
+    const double load_change_pu = cold[unit].active_power_pu - read_machine_row(station, unit, time_ns).active_power_pu;
+    if (station.plant.station_count > 1 && std::abs(load_change_pu) <= kFinalLoadBandPu) continue;
     result.error = describe_steady_pickup(plant.units[unit], cold[unit]);
     if (result.error.empty()) result.error = describe_steady_pickup(plant.units[unit], limited[unit]);
     if (result.error.empty()) result.error = describe_steady_error(plant.units[unit], cold[unit], setpoints[unit]);

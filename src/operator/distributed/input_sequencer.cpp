@@ -12,6 +12,8 @@ constexpr Cycle kHorizonCycleCount = 128;
 constexpr Cycle kMaxLeadCycleCount = kHorizonCycleCount / 2;
 /// A gateway has given a write its version, or has ended it, within about this many cycles.
 constexpr Cycle kMaxGapCycleCount = 40;
+/// A gateway gives its queued writes their versions about four times as fast.
+constexpr Cycle kCyclesPerQueuedWrite = 4;
 
 }  // namespace
 
@@ -75,11 +77,16 @@ void InputSequencer::order_superseded_writes(const RequestExpiry& expiry) {
   // The plant passes such gaps twice as fast as clients can cause them.
   const Cycle gap_cycle_count = std::clamp<Cycle>(
       std::chrono::nanoseconds(kMinClientTimeout).count() / 2 / cycle_time_.get_average_ns(), 1, kMaxGapCycleCount);
+  std::map<nlohmann::json, Cycle> counts_by_unit;
+  for (const WaitingWrite& write : waiting_writes_)
+    counts_by_unit[write.request["unit"]] += expiry.is_superseded(write.request) ? 1 : 0;
   std::map<Cycle, CycleInputs> expiries;
   std::erase_if(waiting_writes_, [&](const WaitingWrite& write) {
     if (!expiry.is_superseded(write.request)) return false;
-    // With a log that is always this slow, each write would expire in favour of the next.
-    if (read_monotonic_clock_ns() < write.due_time_ns + 2 * last_commit_wait_ns_) {
+    // With a log that is always this slow, each write would expire in favour of the next. But the gap must cover the
+    // unit's queue at a gateway.
+    if (read_monotonic_clock_ns() < write.due_time_ns + 2 * last_commit_wait_ns_ &&
+        counts_by_unit[write.request["unit"]] * kCyclesPerQueuedWrite <= gap_cycle_count) {
       last_input_cycle_ = std::max(last_input_cycle_, write.cycle + gap_cycle_count);
       return false;
     }

@@ -8,7 +8,7 @@ namespace {
 struct Window {
   Cycle speed = 0;
   /// The follower's.
-  TimeNs cycle_time_us = 100;
+  double cycle_time_us = 100;
   double max_speed = 1000;
 };
 
