@@ -22,3 +22,15 @@ Commit 9209f3d, by the same method on another such machine. Every run passed. A 
 | 724 processes, 8 cores | 12.53, 14.91, 14.33 | 14.60, 15.40, 15.21 | 1.06 |
 | `inprocess` | 2.25, 2.28, 2.27 | 2.88, 2.70, 2.78 | 1.22 |
 | That on one core | 10.87, 14.08, 11.16 | 10.72, 13.86, 12.55 | 1.12 |
+
+## The fixes of 0.4.1
+
+The mission on 32 cores, five runs of each build in turn, as wall time of the whole command:
+
+| Build | Median | Range |
+|---|---|---|
+| 8012e8ca | 5.08 s | 4.93 to 5.17 s |
+| 662b2200 | 4.93 s | 4.90 to 5.24 s |
+
+That is no measurable change. A plant on several hosts was not timed under load. A tester saw, in a few samples on a loaded machine with 6,312 records on three hosts, a start of 11 to 19 s against 7 s, and a `down` of 8 to 10 s
+against 4 s. Both now compare or read the nodes' files. Each bug's own file has its other costs.
