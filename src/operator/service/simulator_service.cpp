@@ -231,15 +231,15 @@ void SimulatorService::inject_fault(SimulationControl& control, const json& requ
     for (const Event& event : events) {
       if (event.type == EventType::kTriggerRecord && event.start_ns == 0) triggers.units.push_back(event.target);
     }
-    const bool affects_gateway = std::ranges::any_of(events, [this](const Event& event) {
+    const bool stops_own_gateway = std::ranges::any_of(events, [&](const Event& event) {
       return (event.type == EventType::kCrash || event.type == EventType::kPause) &&
-             plant_.layout.get_role(event.target) == NodeRole::kGateway;
+             plant_.layout.get_node_name(event.target) == report.value("gateway", "");
     });
     const json reply = faults_.add_faults(control, std::move(events));
     report["request_id"] = reply["id"].dump();
     if (triggers.units.empty()) report["result"] = "applied";
     audit_.add_report(report);
-    if (affects_gateway) {
+    if (stops_own_gateway) {
       // After the entry's sync, the gateway could no longer pass the reply on.
       send_control_packet(socket.get(), format_json(reply));
       return;
