@@ -15,10 +15,11 @@ function(add_correct_model model definitions)
   set_tests_properties(spec.${model}${ARGN} PROPERTIES TIMEOUT 900 COST 300)
 endfunction()
 
+# Most of these searches are shorter than an optimised compilation.
+set(broken_optimisation_level 0)
 function(add_broken_models model definitions)
   foreach(defect IN LISTS ARGN)
-    # These searches are shorter than an optimised compilation.
-    make_spin_command(${model} ${definitions},${defect} 2048 0)
+    make_spin_command(${model} ${definitions},${defect} 2048 ${broken_optimisation_level})
     add_test(NAME spec.${model}.${defect} COMMAND ${command})
     set_tests_properties(spec.${model}.${defect} PROPERTIES PASS_REGULAR_EXPRESSION "pan:1: assertion violated"
                                                             TIMEOUT 900)
@@ -42,6 +43,12 @@ add_broken_models(
 
 add_correct_model(handover HOST_COUNT=3)
 add_broken_models(handover HOST_COUNT=3 BREAK_VOTE_BEFORE_CATCH_UP BREAK_ACKNOWLEDGE_OLD_EPOCH BREAK_KEEP_OWN_LOG)
+add_correct_model(handover HOST_COUNT=5 .five_hosts)
+block()
+  # These visit 2 and 7 million states.
+  set(broken_optimisation_level 1)
+  add_broken_models(handover HOST_COUNT=5 BREAK_SKIP_LEADER BREAK_SINGLE_POLL)
+endblock()
 add_correct_model(catch_up HOST_COUNT=3)
 add_broken_models(catch_up HOST_COUNT=3 BREAK_TRUST_STORED_QUORUM BREAK_TRUST_ALL_REPLIES BREAK_SNAPSHOT_IS_CURRENT)
 add_correct_model(horizon CYCLE_COUNT=3)
@@ -122,7 +129,7 @@ set_tests_properties(spec.replay PROPERTIES FIXTURES_REQUIRED model_traces TIMEO
 # The larger searches take minutes, so they are a build target and not tests.
 set(full_commands "")
 foreach(search cycle:BRIDGE_COUNT=8 start:BRIDGE_COUNT=4,OLD_SAMPLES start:BRIDGE_COUNT=3,PRIVATE_VERSIONS start:BRIDGE_COUNT=8
-               setpoint:FAULT_LIMIT=1,ATTEMPT_COUNT=3 handover:HOST_COUNT=5)
+               setpoint:FAULT_LIMIT=1,ATTEMPT_COUNT=3)
   string(REPLACE ":" ";" arguments ${search})
   make_spin_command(${arguments} 16384 2)
   list(APPEND full_commands COMMAND ${command})
