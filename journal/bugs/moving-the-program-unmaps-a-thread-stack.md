@@ -4,4 +4,6 @@
 
 **Cause.** `mremap` moved the copy of a segment out of its mapping, and `munmap` then removed the whole original range. A host starts threads meanwhile, and one of them had got the freed part.
 
-**Fix.** Only the two ends are unmapped. No test forces the order.
+**Fix.** Only the two ends are unmapped.
+
+**Test.** `test_thread_order.py::test_move_to_huge_pages_unmaps_nothing_that_another_thread_has_mapped` maps the freed range at once, and aborts without the fix.
