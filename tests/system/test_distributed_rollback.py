@@ -382,7 +382,9 @@ def test_host_that_is_lost_while_it_stores_a_new_epoch_loses_no_trigger(boots):
         hosts.start_hosts("b")
         wait_until(lambda: hosts.processes["b"].poll() is not None or hosts.fetch_status("b"), TIMEOUT_S)
         assert hosts.processes["b"].poll() is None
-        wait_for_states(load, ["lost"] * 6)
+        # The nodes give up 1,500 cycles after the post-trigger interval, and the gateway must then hear them.
+        advance_plant(hosts, 2000)
+        assert list_states(load) == ["lost"] * 6
 
 
 def test_rack_that_missed_a_change_of_setpoint_and_limits_returns():

@@ -80,18 +80,25 @@ def test_write_that_fails_after_its_completion_raises_an_alarm_and_is_repeated(s
     check_replay()
 
 
-def restart_gateway_after_failed_write():
+def restart_gateway_after_failed_write(waits_for_logged_fault=True):
     """Returns the plant time in ms from the failure of the write to the crash."""
     shutil.rmtree("plant", ignore_errors=True)
     with start_plant(*SMALL_PLANT) as plant:
         fail_overdue_write(plant)
-        wait_until(lambda: "disk_fault" in Path("plant/replay.toml").read_text(), TIMEOUT_S)
+        if waits_for_logged_fault:
+            wait_until(lambda: "disk_fault" in Path("plant/replay.toml").read_text(), TIMEOUT_S)
         plant.inject_fault("crash", "gateway1", "duration_ms=10")
         end_ms = plant.fetch_json("status", 1)["plant_ms"] + 1500
         wait_until(lambda: plant.fetch_json("status", 1)["plant_ms"] > end_ms, TIMEOUT_S)
         plant.run_command("down")
     start_ms = {event["type"]: event["at_ms"] for event in reversed(read_replay_events("plant"))}
-    return start_ms["crash"] - start_ms["disk_fault"]
+    return start_ms["crash"] - start_ms.get("disk_fault", start_ms["crash"])
+
+
+def test_replay_is_identical_if_the_gateway_crashes_as_soon_as_an_overdue_sync_is_released(store_path, monkeypatch):
+    monkeypatch.setenv("HUNG_SYNC_FAILS", "fdatasync")
+    restart_gateway_after_failed_write(waits_for_logged_fault=False)
+    check_replay()
 
 
 @pytest.mark.parametrize("failing_call", ["fdatasync", pytest.param("pwrite", marks=[

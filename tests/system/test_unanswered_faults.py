@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import time
 
 import pytest
 from distributed_clients import advance_plant, connect_clients, wait_for_redundancy, wait_for_run
@@ -12,6 +13,7 @@ from program import run_peerex
 from running_plant import SMALL_PLANT, TIMEOUT_S, start_plant
 
 FAULT = {"type": "crash", "target": "u01.b1"}
+AUDIT_REPORT = {"key": "1", "unix_ms": 0, "client": "test", "protocol": "cli", "user": "", "token_hash": ""}
 
 
 def assert_fault_is_absent(directory):
@@ -76,20 +78,27 @@ def test_request_of_an_earlier_run_is_refused():
         hosts.start_hosts(*"abc")
         wait_for_redundancy(hosts)
         client.settimeout(TIMEOUT_S)
-        hosts.proxy.isolated_hosts = {"b"}
         client.connect("b/operator/control.socket")
-        client.send(json.dumps({"version": 1, "command": "fault", "event": FAULT}).encode())
+        hosts.proxy.isolated_hosts = {"b"}
+        # The request must not expire, so that only its run can be the reason for the refusal.
+        expiry_time_ns = time.monotonic_ns() + 10 * TIMEOUT_S * 10**9
+        client.send(json.dumps({"version": 1, "command": "fault", "event": FAULT, "expiry_time": expiry_time_ns,
+                                "audit": AUDIT_REPORT}).encode())
         run_peerex("down", "--directory", "a")
         for name in "ac":
             hosts.processes[name].wait(TIMEOUT_S)
         hosts.start_hosts(*"ac")
         hosts.wait_for_status("a", lambda status: status["run"]["number"] == 2)
         hosts.proxy.isolated_hosts = set()
-        # Host b exits without a reply if it reads the first run's stop before it learns of the second run.
-        reply = client.recv(65536)
-        assert not reply or "error" in json.loads(reply)
-        advance_plant(hosts, 200, "a")
-        assert_fault_is_absent("a")
+        if reply := client.recv(65536):
+            assert "run has ended" in json.loads(reply)["error"]
+            wait_for_redundancy(hosts)
+            assert_fault_is_absent("b")
+        else:
+            # Host b has read the first run's stop, which applies to it too, before it has learnt of the second run.
+            assert hosts.processes["b"].wait(TIMEOUT_S) == 0
+            advance_plant(hosts, 200, "a")
+            assert_fault_is_absent("a")
 
 
 def test_trigger_that_cannot_be_stored_is_a_server_error():
