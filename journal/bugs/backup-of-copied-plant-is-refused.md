@@ -1,8 +1,7 @@
-# The backup of a copied plant is refused
+# The backup of a copied plant was refused
 
-**Open.** No fix was tried.
-
-- **Found by** the model that tested the last fixes of volumes, backups and waiting writes. It needs a volume of the original that had no files. The message names the remedy. 0.4.0 wrote the backup.
-- **Cause,** by reading. The copy has the original's list of volumes, and an empty directory looks unmounted.
-- **Possible fix.** List no volume without files.
-- **Test,** expected to fail: `test_backup_of_copied_plant_is_refused.py` in `tests/known_bugs`.
+- **Found by** the model that tested the last fixes of volumes, backups and waiting writes. It needs a volume of the original that had no files. 0.4.0 wrote the backup.
+- **Cause.** The copy had the original's list of mounts, and an empty directory looked unmounted.
+- **Fix.** A stopped plant [lists the directories that have files](backup-omits-volume-mounted-after-last-start.md). The copy of a killed plant still has the list of mounts; the message names the remedy.
+- **Cost.** None.
+- **Test:** `test_backup_of_a_copy_needs_no_empty_volume_of_the_original` in `test_backup_content.py`.

@@ -142,14 +142,16 @@ class UpCommand : public PlantCommand {
     }
     if (placement_path_.empty()) {
       PlantRunner runner(directory, std::move(scenario), plant_);
-      record_volumes(directory);
+      record_volumes(directory, true);
       return start_process(runner.get_front_end_options(), "The plant", [&](const auto& on_ready) {
-        return runner.run_until_stopped(options, run, [&] { on_ready(true); });
+        const int exit_status = runner.run_until_stopped(options, run, [&] { on_ready(true); });
+        record_volumes(directory, false);
+        return exit_status;
       });
     }
     const Placement placement = load_placement(placement_path_, scenario.plant, LauncherSettings::kNone, true);
     HostDirectory host(directory, scenario, placement, placement.find_host(host_name_), plant_);
-    record_volumes(directory);
+    record_volumes(directory, true);
     record_placement_path(directory, placement_path_);
     if (placement.hosts.size() < 3) {
       options.on_warning(
@@ -157,9 +159,12 @@ class UpCommand : public PlantCommand {
                       "host {} is down\n",
                       placement.hosts[placement.station_hosts[0]].name));
     }
-    return start_process(
-        host.get_front_end_options(), fmt::format("Host {} of the plant", host_name_),
-        [&](const auto& on_ready) { return run_plant_host(host, options, plant_.max_event_count, run, on_ready); });
+    return start_process(host.get_front_end_options(), fmt::format("Host {} of the plant", host_name_),
+                         [&](const auto& on_ready) {
+                           const int exit_status = run_plant_host(host, options, plant_.max_event_count, run, on_ready);
+                           record_volumes(directory, false);
+                           return exit_status;
+                         });
   }
 
   /// Calls run_plant(on_ready), in a detached process unless --foreground is set.

@@ -18,15 +18,18 @@ namespace fs = std::filesystem;
 /// Concurrent syncs share the device's cache flushes.
 constexpr int kThreadCount = 32;
 
-/// Deletes all but the directories and the regular files in `kept_paths`. It follows no symbolic link.
-/// Of the files with one inode it keeps only the first, because the archives' copies must be independent.
+/// Deletes all but the directories and the regular files in `kept_paths`. The only symbolic link that it keeps and
+/// follows is that of an archive's records, which can be on a volume. Of the files with one inode it keeps only the
+/// first, because the archives' copies must be independent.
 void remove_other_files(const fs::path& directory, const std::set<fs::path>& kept_paths,
                         std::set<std::pair<dev_t, ino_t>>& kept_inodes) {
   for (const fs::directory_entry& entry : std::vector<fs::directory_entry>(fs::directory_iterator(directory), {})) {
     if (entry.path().filename() == "lost+found") continue;
     struct stat status {};
     check_system_call(lstat(entry.path().c_str(), &status), "cannot read the status of " + entry.path().string());
-    if (S_ISDIR(status.st_mode) && !kept_paths.contains(entry)) {
+    const bool is_subdirectory =
+        S_ISDIR(status.st_mode) || (entry.path().filename() == "records" && entry.is_directory());
+    if (is_subdirectory && !kept_paths.contains(entry)) {
       remove_other_files(entry, kept_paths, kept_inodes);
     } else if (!S_ISREG(status.st_mode) || !kept_paths.contains(entry) ||
                !kept_inodes.emplace(status.st_dev, status.st_ino).second) {

@@ -118,6 +118,48 @@ def test_backup_fails_while_a_volume_of_the_latest_run_is_unmounted(name):
         check_backup("stopped.tar.zst")
 
 
+@pytest.mark.parametrize("name", ["nodes/u01.c2", "nodes/gateway1", "nodes/archive1/records", "operator/ended"])
+def test_backup_fails_without_a_volume_that_no_run_has_seen(name):
+    unpack_fixture("backup_of_release_0_4_0")
+    run_peerex("restore", "plant.tar.zst", "--directory", "plant")
+    with start_plant("--jobs", 1) as plant:
+        plant.run_command("setpoint", "u01", 1.004)
+        subprocess.run([PROGRAM, "down", "--directory", "plant"], capture_output=True, timeout=TIMEOUT_S)
+    path = Path("plant", name)
+    path.rename("volume")
+    path.mkdir()
+    assert f"{name} is absent" in run_peerex("backup", "x.tar.zst", "--directory", "plant", expected_status=2).stderr
+    Path("volume").replace(path)
+    for run in Path("plant/operator/ended").glob("[0-9]*"):
+        shutil.rmtree(run)
+    copy_plant()
+
+
+def test_backup_of_a_copy_needs_no_empty_volume_of_the_original():
+    Path("plant/nodes/u01.s1").mkdir(parents=True)
+    unshare = ["unshare", "--mount", "--map-root-user"]
+    require_namespace(unshare)
+    command = [*unshare, "sh", "-c", 'mount -t tmpfs tmpfs plant/nodes/u01.s1 && exec "$@"', "sh", PROGRAM, "up"]
+    output = subprocess.check_output([*map(str, command + TINY_PLANT), "--directory", "plant"], text=True)
+    try:
+        subprocess.run([PROGRAM, "down", "--directory", "plant"], capture_output=True, timeout=TIMEOUT_S)
+    finally:
+        RunningPlant(Path("plant").resolve(), output).kill_processes()
+    copy_plant()
+
+
+def test_return_to_a_snapshot_keeps_the_link_to_the_records_of_an_archive():
+    token, expected = unpack_fixture("plant_of_release_0_4_0")
+    path = Path("plant/nodes/archive1/records")
+    path.symlink_to(path.rename("volume").resolve())
+    with start_plant("--jobs", 1) as plant:
+        for action in ("save", "restore"):
+            plant.run_command("snapshot", action, "before")
+        assert path.is_symlink()
+        copy_plant()
+    check_plant("copy", token, expected)
+
+
 def test_killed_backup_leaves_no_file():
     unpack_fixture("plant_of_release_0_4_0")
     Path("output").mkdir()

@@ -121,7 +121,7 @@ void finish_ended_run(const PlantDirectory& directory, const PlantDirectory& end
     sync_directory(path);
   }
   move_initial_state(directory, ended_run.get_path());
-  record_volumes(directory);
+  record_volumes(directory, true);
 }
 
 void repair_ended_runs(const PlantDirectory& directory) {
