@@ -65,6 +65,19 @@ def test_damaged_record_that_no_archive_reads_is_repaired_at_down(hosts, damage)
     assert path.read_bytes() == Path("b", *path.parts[1:]).read_bytes()
 
 
+def test_check_of_a_host_reads_its_archives_files_again(hosts):
+    start_plant(hosts)
+    archive_record_on_all_hosts(hosts)
+    assert stop_plant(hosts) == 0
+    run_peerex("check", "c")
+    paths = list(Path("c/nodes").glob("archive?/records/*_s1_*.dat"))
+    assert len(paths) == 2
+    for path in paths:
+        damage_file(path)
+    run_peerex("check", "c", expected_status=1)
+    assert read_report("c")["promises"]["records"]["verdict"] == "fail"
+
+
 @pytest.mark.parametrize("name", ["a", "c"], ids=["executor", "follower"])
 def test_node_does_not_boot_from_a_damaged_store(hosts, name):
     start_plant(hosts)
