@@ -110,7 +110,7 @@ expire if the unit has a higher version than its id names. Any other client's re
 - A station that another host has taken over can run faster than `--speed`, so a cascade finished before its last fault. Faults now end by plant time.
 - The last second of joint control was judged although the station had then been set to `off`. Only a run that ends in joint control is now `undecided` for it.
 - The audit log lists an IEC 104 selection that waited too long in a paused gateway. The master recorded only executions, so that entry seemed invented.
-- With `--jobs 1` a host is bound to one core. At a load average of 130, two followers stayed behind the executor for 120 s. The trial now has 2 cores and a quarter of real time.
+- With `--jobs 1` a host is bound to one core. At a load average of 130, two followers stayed behind the executor for 120 s. The trial then got 2 cores and a quarter of real time, which a [second reading](second-reading-of-tests.md#tests-and-allowances-that-followed-a-failing-run) undid.
 
 ## Findings before release 0.4.0
 
