@@ -168,3 +168,89 @@ Each reader was a model that had not written the change.
 | An IEC 104 execution has 400 cycles for its reply, not 100 | Agreed: it follows from the protocol | Kept, as a cost |
 | `may_expire_by_other_request` excuses the expiry of a declared station request | Wider than its cause: on used disks, and after the first window, it excuses every one. It concerns progress only | **Open.** Bound it by the version that the id names |
 | A known bug's timing-dependent script is skipped after any error | Objected: it can rot | It now fails on an import or name error, and in its control. Other exceptions still skip, because a slow machine causes them too |
+
+## Tests and allowances that followed a failing run
+
+The reader was a model that had written none of them. The rule: when a fault test fails, the system is fixed, and a wrong test is replaced only by one as strict.
+"Read" means that the judgement rests on the code and the journal, and that nothing was run for it.
+
+| Change | Finding | Result |
+|---|---|---|
+| The manual admitted that an acknowledged setpoint can stay `unknown` in the audit log | The simulator has since derived that result itself, and the sentence is gone. But see the trial of hosts below | No allowance is left |
+| The reply to a gateway's `crash` or `pause` does not wait for its audit entry's sync | Wider than its cause: a power loss lost the confirmed entry also for the command line and the other gateway | [Fixed for those](bugs/gateway-crash-is-confirmed-before-its-audit-entry.md). **Open** for a gateway's own crash, with an expected failure |
+| The handover test repeated its request | The earlier test was right. Since bc2b54b5 a request waits for its target, and the test makes one | Strict again |
+| The test of an earlier run's request accepted that the cut-off host exits without a reply | That exit is right: the stop names every known boot, also of a host that counts as failed, so no order of the test excludes it. But the test passed with the run's check removed. Its request had no audit report, and could expire | The request is valid and lasts. A reply must name the ended run, and that host must rejoin; without one, it must exit with 0. It fails without the check |
+| The trial of hosts got 2 cores and a quarter of real time, after followers had lagged | A changed workload. One run of 20 steps with 1 core and real time, at a load average of 120, completed. In it, 9 audit entries went from `acknowledged` back to `unknown`, when a gateway reported its timeout late | The original settings are the defaults again. The entries are a bug of the product |
+| A rollback test no longer bounded the time to six lost records | The old bound was wrong, and failed 4 of 10 runs: 1,600 ms after the trigger is the instant at which the nodes first give up | All six must be `lost` after 2,100 ms |
+| The replay after a failed sync no longer had a crash before the logged fault | A lost scenario, which passes 10 of 10 runs | A test again |
+| After a reboot with one host absent, the plant waits for it or for `declare-lost`. The rollback tests use that command, and one accepts a lost fault | The survivors cannot tell this from a rolled-back disk, and continuing lost confirmed inputs. The fault is lost only after the declaration, and the test requires that the run does not pass | Accepted; read |
+| A rollback test waits for a decision at each boot | A stronger precondition for the same expectation | Accepted; read |
+| An unanswered retry that may expire has 100 ms more | It applies only where a reply of `request_id_expired` is right, which has no time limit, so no run with a reply is judged differently | Accepted; read. The id log's wait behind the alarm log was not measured again |
+| Both checkers accept more expiries of ids | An expiry never changes a setpoint, and the rules for crashed peers and disk faults have been narrowed. `may_expire_by_other_request` still excuses every declared station request on used disks or after the first window | **Objected** to that rule; read |
+| A setpoint's excuse decays into joint control | The machine still responds to the step. The width is the step's own, and tests require `fail` for a smaller or older one | Accepted; read |
+| The envelope of a resynchronisation, and `limited` for an overshoot into the setpoint range | Each of the four causes is the regulator's documented behaviour. The second can turn only `fail` into `outside` | Accepted; read |
+| In joint control, cut-off gateways make every breach of `voltage` `outside` | It never gives `pass`. But a unit must hold its voltage then, and with stopped gateways that is judged | **Objected**; read |
+| `state_mismatch` accepts a state that was recomputed from a peer's measurement | That is how a controller rejoins, and its own measurement must be within the noise | Accepted; read |
+| A long `grandmaster_loss` passes with thousands of missed cycles | Run: 2,910 misses, all by bridges whose own clock was beyond the tolerance, while others fired. Any fault of those bridges is judged so, the summary counts the misses and names the premise, and a unit with no firing bridge is `outside` | Accepted |
+| The second checker accepts an expired IEC 104 execution and a removed viewer's 403, and requires a settled station only at an end in joint control | The first needs a higher version or a concurrent request, the second still requires no effect, and the third has no target otherwise | Accepted; read. Its joint excuse is still wider than the manual's, so there it adds nothing to `src/checker` |
+| The worker's test counts only successful forks | A restarted call is no fork, and the count is still exact | Accepted; read |
+| The test of a host whose commands never arrive waits for no stall or second failure | The stall has two tests of its own, and this one must pass 100 crashes and 10 s instead of 300 ms | Accepted; read |
+| The test with real clients had failed once on an expired id | It is unchanged, and passed 10 of 10 runs at a load average of 120 | Accepted. That still does not prove the cause |
+| The test of a brief `off` got other exciters, and the original may overshoot | The same exciter overshoots after a plain step, which the test also runs, and its verdict is still `fail` | Accepted; read. The slow IEEET1's failures were not examined |
+| A record that is damaged on every host gives `pass` | The test requires the original bytes in every copy, so the evidence is whole | Accepted; read |
+| The interruption tests wait for a row after their events; ports are reserved | Preconditions only. Every assertion is unchanged | Accepted; read |
+| `realtime` tests accept `fail`, and sleep | The verdict follows the machine's clock, and every safety clause is required. The sleeps are the durations of faults, but for one of 2 s before a kill | Accepted; read |
+| Namespace tests skip outside CI; 13 exclusions of clang-tidy 22 | In CI they fail instead. The excluded checks are new, so none that ran before is lost | Accepted; read. Three of them are still not evaluated |
+
+### The changes from cc44a1ce to a1fd404d
+
+All were read.
+
+| Change | Finding | Result |
+|---|---|---|
+| In a cascade, the final equilibrium is not judged for a unit whose load is final | The model was wrong for stations that differ, but the last rows say nothing about a voltage that still rises. A cascade passes before its overvoltage trip | **Objected.** It trades a false alarm for a false pass |
+| The time limits of records continue across windows; a late completion counts only if its limit was judged | Stricter, and tested on both sides of each limit against the whole check | Accepted |
+| A carried location counts as an archive's copy | The previous check saw that copy and judged the time before it, and a later wipe ends it | Accepted |
+| An abandoned attempt excuses no expired execution; a return's audit entry is always required | Stricter | Accepted |
+| A timing-dependent script of a known bug fails on an import or name error, and in its control | Stricter. Any other exception still skips it | Accepted |
+| The file test throws once before it removes all descriptors; `file_fault.c` counts `O_TMPFILE` as a creation; `slow_sync.c` takes its delay; a speed is a `double` | The same or more faults, and the same assertions | Accepted |
+| The test of a burst on a slow log repeats until its later write is acknowledged | Only then is there a promise, and it is checked each time | Accepted |
+| The test of steady writes on a slow log, which is older, passes if one of 8 attempts does | It shows that such writes can succeed, and no rate | Kept. The refusals are a known bug with a script |
+
+### Checks that did not run
+
+The three searches of `spec/handover.pml` with five hosts now run with the tests. They are exhaustive, with no bound or bitstate hashing: 5.4 million states for the model, and 2.0 and 7.4 million until each
+broken variant fails. Together they take about 75 s of one core, and at most 620 MB.
+
+Four fixes had no test. Each now has one that failed with the fix removed: the [unmapped stack](bugs/moving-the-program-unmaps-a-thread-stack.md), the two of a [resumed run's end](bugs/slow-host-misses-the-end-of-a-resumed-run.md), and
+the sync of the users, audit log and identity at `down` on hosts, in `test_power_loss.py`. The simulated power loss still undoes no creation or rename, and `down` during a power loss still has no unit test.
+
+### Old reproducers that no longer reach their situation
+
+Of 167 scripts of fixed bugs, none shows its bug, and 22 end with an error of their own. Most wait for the new run that a takeover used to start. The four that only lack `--allow-plugins` pass with it.
+The others were matched with a test by its scenario or name; no old bug was put back. A test without a file is in `test_distributed_records.py`.
+
+| Bug in `bugs/` | The script needs | Test |
+|---|---|---|
+| `killed-run-of-previous-release-is-unreadable` | A build of f4528c2 | `test_stored_run.py::test_killed_run_with_history_format_version_2_exports_its_rows` |
+| `upgrade-forgets-request-ids` | The same | `test_expired_request_ids.py::test_upgrade_keeps_an_expired_id_behind_more_ids_than_a_store_holds` |
+| `rack-node-crash-ends-simulator-host` | The former table of processes | `test_distributed_host_faults.py::test_defect_of_a_node_ends_only_its_host` |
+| `old-disk-rolls-back-host-agreement` | A takeover | `test_distributed_rollback.py::test_majority_of_five_with_one_old_copy_waits_for_the_hosts_that_have_a_later_trigger` |
+| `whole-spool-deleted-for-gap-filled-copy` | A takeover | `test_distributed_host_faults.py::test_truncated_spool_of_a_returning_host_replaces_no_whole_one` |
+| `complete-record-lost-with-one-host` | A takeover | `test_record_without_a_spool_that_one_archive_has_survives_that_archives_host` |
+| `confirmed-triggers-beyond-1024-forgotten` | A takeover | `test_failover_keeps_over_1024_triggers_that_no_archive_has` |
+| `full-archive-disk-gives-false-fail` | A takeover | `test_disk_error_of_an_archive_ends_only_its_host` |
+| `retention-after-takeover-gives-false-fail` | A takeover | `test_retention_during_its_freeze_is_no_breach_on_an_executor` |
+| `spooled-record-lost-at-takeover` | A takeover | `test_every_spool_slot_survives_the_loss_of_the_executor` |
+| `takeover-forgets-not-archived-records` | A takeover | `test_every_host_lists_the_unarchived_records_of_grid_faults_after_a_failover` |
+| `unresolvable-host-blocks-restart` | A takeover | `test_distributed_membership.py::test_host_restarts_although_the_name_of_a_lost_host_does_not_resolve` |
+| `simulator-disk-failure-deletes-spool-copies` | Copies of spools | `test_distributed_host_faults.py::test_spools_outlive_the_disk_of_a_live_executor` |
+| `stale-spool-copies-displace-new-record` | Copies of spools | `test_stale_spools_of_a_returning_host_displace_no_new_one` |
+| `old-archive-disk-gives-false-fail` | Each archive's files on only one host | `test_old_disk_of_an_archives_host_is_no_event_and_keeps_its_records` |
+| `damaged-records-pass-from-cached-copies` | The former periodic check | `test_record_that_is_damaged_on_every_host_is_recomputed_before_the_verdict` for `down`. New for `check`: `test_distributed_damage.py::test_check_of_a_host_reads_its_archives_files_again` |
+| `overwritten-plugin-changes-running-law` | `--allow-plugins` | `test_plugins.py::test_overwriting_a_loaded_library_does_not_change_the_running_law` |
+| `plugin-crash-makes-recomputation-fail` | `--allow-plugins` | `test_plugins.py::test_station_is_recomputed_after_a_plugin_has_crashed_in_a_controller` |
+| `twin-failure-hides-other-units-breach` | `--allow-plugins` | `Voltage.JudgesTheBandAfterAPluginHasStoppedTheTwin` |
+| `wrong-sign-regulator-is-outside` | `--allow-plugins` | `MachineHealth.SwitchingBelowOnePercentIsNoCauseOfATrip` |
+| `stopped-twin-outlives-launcher` | A twin's process without a plug-in | `test_plugins.py::test_stopped_twin_ends_with_the_launcher` |
+| `twin-kill-changes-digest` | The same | `test_plugins.py::test_killing_the_twin_changes_neither_verdict_nor_digest` |
