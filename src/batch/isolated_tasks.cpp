@@ -8,7 +8,6 @@
 #include <map>
 
 #include "batch/job_memory.h"
-#include "core/error_description.h"
 #include "core/heap.h"
 #include "core/shared_memory.h"
 
@@ -29,7 +28,7 @@ constexpr int kMaxFailureCount = 2;
       release_excess_memory();
     }
   } catch (const std::exception& error) {
-    std::fputs(describe_error(error).c_str(), stderr);
+    exit_with_error(error);
   }
   _exit(EXIT_FAILURE);
 }

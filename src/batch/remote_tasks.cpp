@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "batch/batch_document.h"
@@ -23,6 +24,10 @@ constexpr std::chrono::minutes kAbandonmentTime{10};
 /// Unfinished tasks in the stream, besides two for each of the workers' jobs.
 constexpr int kMinQueuedTaskCount = 64;
 constexpr int kMaxWorkerJobCount = 4096;
+/// The job ends after this many consecutive refusals that fewer tasks in the stream cannot avoid.
+constexpr int kMaxLimitErrorCount = 5;
+/// After a refusal, the limit on the tasks in the stream doubles whenever this multiple of it has been completed.
+constexpr int kLimitGrowthFactor = 8;
 /// The latest results are kept for comparison with a second one.
 constexpr std::size_t kMaxComparedResultCount = 100'000;
 
@@ -62,17 +67,17 @@ class Submitter {
                       .program = identify_exact_program(),
                       .has_plugins = !get_loaded_plugins().empty(),
                       .run_bytes = job.run_bytes,
-                      .timeout_s = tasks.timeout_s} {}
+                      .timeout_s = tasks.timeout_s},
+        connection_(job.queue, announcement_.get_status_subject()) {}
   Submitter(Submitter&&) = delete;
 
   ~Submitter() {
-    if (!connection_) return;
     try {
       announcement_.has_ended = true;
-      connection_->send_message(kAnnouncementSubject, format_header(announcement_));
+      connection_.send_message(kAnnouncementSubject, format_header(announcement_));
       // The server never answers a pull from a deleted stream, so a worker that has not yet read the end would wait.
       std::this_thread::sleep_for(kResultWaitTime);
-      connection_->delete_stream(announcement_.get_stream());
+      connection_.delete_stream(announcement_.get_stream());
     } catch (const std::exception&) {
       // A later submitter deletes the stream.
     }
@@ -80,12 +85,7 @@ class Submitter {
 
   void run_tasks() {
     while (!tasks_.is_cancelled() && (!attempts_.empty() || started_count_ < tasks_.task_count)) {
-      outages_.try_requests([this] {
-        if (Clock::now() >= announcement_time_) announce_job();
-        publish_tasks();
-        receive_result();
-        receive_statuses();
-      });
+      outages_.try_requests([this] { exchange_messages(); });
       job_.on_job_count(job_count_);
       tasks_.on_poll();
     }
@@ -102,112 +102,155 @@ class Submitter {
     std::string worker;
   };
 
+  struct Attempt {
+    int number = 0;
+    /// Where the task has crashed or hung.
+    std::string failed_worker;
+  };
+
+  void exchange_messages() try {
+    connection_.ensure_connection();
+    if (Clock::now() >= announcement_time_) announce_job();
+    if (!has_stream_) throw QueueError(limit_error_);
+    publish_tasks();
+    receive_result();
+    receive_statuses();
+  } catch (const QueueLimitError& error) {
+    reduce_queue(error.what());
+    throw;
+  }
+
+  /// A full server refuses results too, and frees a task only after its result. So the stream is replaced.
+  void reduce_queue(const std::string& error) {
+    const int queued_count = static_cast<int>(queued_indices_.size());
+    if (queued_count <= 1 && ++limit_error_count_ == kMaxLimitErrorCount) {
+      throw InputError("--queue: the server's limits refuse this job ({}); raise them, and continue with --resume",
+                       make_printable(error));
+    }
+    if (queued_count > 0) max_queued_count_ = std::max(queued_count / 2, 1);
+    completed_count_ = 0;
+    queued_indices_.clear();
+    has_stream_ = false;
+    limit_error_ = error;
+    announcement_time_ = Clock::now() + kAnnouncementInterval;
+  }
+
   void create_stream() {
     has_stream_ = false;
-    for (const std::string& stream : connection_->list_streams()) {
+    queued_indices_.clear();
+    for (const std::string& stream : connection_.list_streams()) {
       // Another application can have a stream of any name, but not a job's subjects.
       if (!stream.starts_with(kStreamPrefix)) continue;
       const std::string suffix = stream.substr(std::string_view(kStreamPrefix).size());
       const JobAnnouncement job{.id = suffix.substr(0, suffix.find('-'))};
-      if (connection_->is_work_queue(stream, job.get_subject(">")) &&
-          (job.id == announcement_.id || !connection_->has_consumer(stream, kResultsName)))
-        connection_->delete_stream(stream);
+      if (connection_.is_work_queue(stream, job.get_subject(">")) &&
+          (job.id == announcement_.id || !connection_.has_consumer(stream, kResultsName)))
+        connection_.delete_stream(stream);
     }
     ++announcement_.generation;
     const std::string stream = announcement_.get_stream();
-    connection_->create_stream(stream, announcement_.get_subject(">"));
-    connection_->create_consumer(stream, kResultsName, announcement_.get_subject(kResultsName), kRedeliveryTime,
-                                 kAbandonmentTime);
-    connection_->create_consumer(stream, kTasksName, announcement_.get_subject(kTasksName), kRedeliveryTime);
-    store_job_message(*connection_, announcement_, kInputsName, {}, inputs_);
+    connection_.create_stream(stream, announcement_.get_subject(">"));
+    connection_.create_consumer(stream, kResultsName, announcement_.get_subject(kResultsName), kRedeliveryTime,
+                                kAbandonmentTime);
+    connection_.create_consumer(stream, kTasksName, announcement_.get_subject(kTasksName), kRedeliveryTime);
+    store_job_message(connection_, announcement_, kInputsName, {}, inputs_);
     unpublished_indices_.clear();
     for (const auto& [index, attempt] : attempts_) unpublished_indices_.push_back(index);
     has_stream_ = true;
   }
 
   void announce_job() {
-    if (!connection_) {
-      connection_.emplace(job_.queue);
-      connection_->subscribe_to(announcement_.get_status_subject());
-    }
-    // A query also makes the server count the consumer's messages again. It refuses pulls while its count is 0, which
-    // can be wrong after a restart (journal/bugs/stalled-last-task.md).
     const auto has_consumer = [this](const char* name) {
-      return connection_->has_consumer(announcement_.get_stream(), name);
+      return connection_.has_consumer(announcement_.get_stream(), name);
     };
-    if (!has_stream_ || !has_consumer(kResultsName) || !has_consumer(kTasksName)) create_stream();
+    // After a restart, a cluster has the stream and its consumers, but no messages.
+    if (!has_stream_ || !has_consumer(kResultsName) || !has_consumer(kTasksName) ||
+        !connection_.has_message(announcement_.get_stream(), announcement_.get_subject(kInputsName)))
+      create_stream();
     if (job_count_ > 0) {
       idle_announcement_count_ = 0;
     } else if (++idle_announcement_count_ == 5) {
       job_.on_warning("no worker accepts the job; waiting for one (peerex worker --queue URL)");
     }
-    connection_->send_message(kAnnouncementSubject, format_header(announcement_));
+    connection_.send_message(kAnnouncementSubject, format_header(announcement_));
     announcement_time_ = Clock::now() + kAnnouncementInterval;
   }
 
   void receive_statuses() {
     const Clock::time_point now = Clock::now();
-    while (const std::optional<QueueMessage> message = connection_->receive_message()) {
+    while (const std::optional<QueueMessage> message = connection_.receive_message()) {
       const std::optional<WorkerStatus> status = parse_header<WorkerStatus>(message->data);
       if (!status) continue;
       Worker& worker = workers_[status->worker];
-      if (status->refusal != worker.status.refusal)
+      if (!status->refusal.empty() && status->refusal != worker.status.refusal)
         job_.on_warning(make_printable(fmt::format("worker {} refuses the job: {}", status->worker, status->refusal)));
       worker = {*status, now};
+      if (status->limit_error_generation == announcement_.generation) throw QueueLimitError(status->limit_error);
     }
     job_count_ = 0;
+    accepting_workers_.clear();
     for (const auto& [name, worker] : workers_) {
-      if (worker.status.refusal.empty() && now < worker.status_time + kSilenceTimeout)
-        job_count_ += std::clamp(worker.status.job_count, 0, kMaxWorkerJobCount);
+      if (!worker.status.refusal.empty() || now >= worker.status_time + kSilenceTimeout) continue;
+      job_count_ += std::clamp(worker.status.job_count, 0, kMaxWorkerJobCount);
+      accepting_workers_.insert(name);
     }
   }
 
   void publish_tasks() {
-    while (Clock::now() < announcement_time_) {
+    while (Clock::now() < announcement_time_ && std::ssize(queued_indices_) < max_queued_count_) {
       if (unpublished_indices_.empty()) {
         if (started_count_ == tasks_.task_count || std::ssize(attempts_) >= kMinQueuedTaskCount + 2 * job_count_)
           return;
         unpublished_indices_.push_back(tasks_.select_task(started_count_++));
-        attempts_[unpublished_indices_.back()] = 0;
+        attempts_[unpublished_indices_.back()] = {};
       }
       if (const auto attempt = attempts_.find(unpublished_indices_.front()); attempt != attempts_.end()) {
         const RemoteTask task = tasks_.describe_task(attempt->first);
-        store_job_message(*connection_, announcement_, kTasksName,
-                          TaskHeader{attempt->first, attempt->second, task.group, task.divergence_ns},
-                          compress_task(task.input, dictionary_));
+        const auto& [number, failed_worker] = attempt->second;
+        const bool has_other_worker = accepting_workers_.size() > accepting_workers_.count(failed_worker);
+        store_job_message(
+            connection_, announcement_, kTasksName,
+            TaskHeader{attempt->first, number, task.group, task.divergence_ns, has_other_worker ? failed_worker : ""},
+            compress_task(task.input, dictionary_));
+        queued_indices_.insert(attempt->first);
       }
       unpublished_indices_.pop_front();
     }
   }
 
   void receive_result() {
-    const std::optional<QueueMessage> message =
-        connection_->pull_message(announcement_.get_stream(), kResultsName, kResultWaitTime);
+    std::optional<JobMessage> message = pull_job_message(connection_, announcement_, kResultsName, kResultWaitTime);
     if (!message) return;
-    const std::optional<ResultHeader> header = parse_header<ResultHeader>(message->data);
-    if (header && header->status >= 0 && header->status <= static_cast<int>(TaskStatus::kInterrupted)) {
-      add_result(*header, {static_cast<TaskStatus>(header->status),
-                           read_message_body(*connection_, announcement_, message->data)});
-    }
-    connection_->acknowledge_message(message->reply_subject, Acknowledgement::kDone);
+    const std::optional<ResultHeader> header = parse_header<ResultHeader>(message->header_line);
+    if (header && header->status >= 0 && header->status <= static_cast<int>(TaskStatus::kInterrupted))
+      add_result(*header, {static_cast<TaskStatus>(header->status), std::move(message->body)});
+    remove_job_message(connection_, message->receipt);
   }
 
   void add_result(const ResultHeader& header, TaskResult result) {
-    const auto attempt = attempts_.find(header.index);
+    const auto entry = attempts_.find(header.index);
     if (result.status == TaskStatus::kCompleted) {
       compare_result(header, result.text);
-    } else if (attempt != attempts_.end() && attempt->second != header.attempt) {
+    } else if (entry != attempts_.end() && entry->second.number != header.attempt) {
       return;
     }
-    if (attempt == attempts_.end()) return;
-    if (repetitions_.needs_repetition(header.index, result.status)) {
-      ++attempt->second;
+    if (entry == attempts_.end()) return;
+    queued_indices_.erase(header.index);
+    if (header.is_declined || (!header.is_abandoned && repetitions_.needs_repetition(header.index, result.status))) {
+      ++entry->second.number;
       unpublished_indices_.push_back(header.index);
+      if (header.is_declined) return;
+      if (result.status != TaskStatus::kInterrupted) entry->second.failed_worker = header.worker;
       result.text = make_printable(header.worker) + ": " + result.text;
       tasks_.on_repetition(header.index, result);
       return;
     }
-    attempts_.erase(attempt);
+    attempts_.erase(entry);
+    limit_error_count_ = 0;
+    if (++completed_count_ / kLimitGrowthFactor >= max_queued_count_) {
+      max_queued_count_ *= 2;
+      completed_count_ = 0;
+    }
     tasks_.on_result(header.index, result);
   }
 
@@ -231,18 +274,26 @@ class Submitter {
   std::string dictionary_;
   std::string inputs_;
   JobAnnouncement announcement_;
-  std::optional<QueueConnection> connection_;
+  QueueConnection connection_;
   bool has_stream_ = false;
   Clock::time_point announcement_time_;
 
   std::map<std::string, Worker> workers_;
+  std::set<std::string> accepting_workers_;
   int job_count_ = 0;
   int idle_announcement_count_ = 0;
 
   int started_count_ = 0;
   /// The current attempt of each task that has started and has no result.
-  std::map<int, int> attempts_;
+  std::map<int, Attempt> attempts_;
   std::deque<int> unpublished_indices_;
+  /// Those whose current attempt is in the stream.
+  std::set<int> queued_indices_;
+  int max_queued_count_ = INT_MAX;
+  /// Since max_queued_count_ has changed.
+  int completed_count_ = 0;
+  std::string limit_error_;
+  int limit_error_count_ = 0;
   RepetitionCounter repetitions_;
   std::map<int, FinishedTask> finished_tasks_;
   /// The keys of finished_tasks_, oldest first.

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "core/error.h"
+#include "core/error_description.h"
 #include "core/parent_link.h"
 
 namespace peerex {
@@ -29,8 +31,27 @@ constexpr std::size_t kMaxDiagnosticBytes = 2000;
 constexpr std::chrono::milliseconds kMinHeartbeatInterval{250};
 /// The kernel sends these for an error of the process itself, and abort() does. Any other comes from outside.
 constexpr std::array kErrorSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+constexpr std::array kResourceErrors{EAGAIN, EDQUOT, EFBIG, EMFILE, ENFILE, ENOMEM, ENOSPC};
+
+bool is_resource_error(const std::exception& error) {
+  const auto* const system_error = dynamic_cast<const std::system_error*>(&error);
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+         (system_error != nullptr && std::ranges::count(kResourceErrors, system_error->code().value()) > 0);
+}
 
 }  // namespace
+
+void exit_with_error(const std::exception& error) {
+  std::fputs(describe_error(error).c_str(), stderr);
+  _exit(is_resource_error(error) ? EX_TEMPFAIL : EXIT_FAILURE);
+}
+
+void propagate_interruption(const TaskResult& result) {
+  if (result.status != TaskStatus::kInterrupted) return;
+  if (!result.lacks_resources) raise(SIGKILL);
+  std::fputs(result.text.c_str(), stderr);
+  _exit(EX_TEMPFAIL);
+}
 
 TaskChannel::TaskChannel(FileDescriptor socket, pid_t parent_id) : socket_(std::move(socket)) {
   link_to_parent(parent_id);
@@ -140,6 +161,8 @@ TaskResult TaskProcess::reap_process(Task& task) {
   int status = 0;
   waitpid(std::exchange(process_id_, 0), &status, 0);
   if (status == 0 && task.marker == kResultMarker) return {TaskStatus::kCompleted, std::move(task.text)};
+  if (WIFEXITED(status) && WEXITSTATUS(status) == EX_TEMPFAIL)
+    return {TaskStatus::kInterrupted, task.diagnostics, true};
   const std::string cause =
       WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : fmt::format("exit status {}", WEXITSTATUS(status));
   if (WIFSIGNALED(status) && std::ranges::count(kErrorSignals, WTERMSIG(status)) == 0)

@@ -15,14 +15,22 @@
 
 namespace peerex {
 
-/// kInterrupted: a signal from outside killed or stopped the process, which says nothing about its task.
+/// kInterrupted: a signal from outside killed or stopped the process, or it lacked resources. That says nothing about
+/// its task.
 enum class TaskStatus : std::uint8_t { kCompleted, kCrashed, kTimedOut, kInterrupted };
 
 struct TaskResult {
   TaskStatus status = TaskStatus::kCompleted;
   /// The task's result or, if it did not complete, the cause and the start of its standard error.
   std::string text;
+  /// With kInterrupted: the machine has refused memory, a process, a descriptor or disk space.
+  bool lacks_resources = false;
 };
+
+/// Ends a process that runs tasks. Its parent gets kInterrupted if `error` is a lack of resources, and else kCrashed.
+[[noreturn]] void exit_with_error(const std::exception& error);
+/// Ends a process that runs tasks if `result` is kInterrupted, so that its parent gets the same status.
+void propagate_interruption(const TaskResult& result);
 
 /// The child's end. Results and messages have no control characters.
 class TaskChannel {

@@ -53,10 +53,9 @@ class Campaign {
     result_ = CampaignResult::parse_json(run_.get_document().results);
     run_.set_result_source([this] { return result_.format_json(run_.get_document().wall_s); });
     // The machine on which they ran, or --timeout-s, may have been the cause.
-    for (const CampaignFailure& failure : result_.remove_failures({kCrashCause, kHangCause})) {
-      run_.mark_unfinished(failure.run_index - options_.definition.first_run_index);
-      remove_failure_files(failure);
-    }
+    for (const int run_index : result_.aborted_runs)
+      run_.mark_unfinished(run_index - options_.definition.first_run_index);
+    for (const CampaignFailure& failure : result_.remove_aborted_runs()) remove_failure_files(failure);
   }
 
   BatchDocument run_campaign() {
@@ -149,6 +148,7 @@ class Campaign {
       const RunDefect& defect = outcome.defects.front();
       const fs::path path = fmt::format("failures/original/{}-{}.toml", defect.cause, run_index);
       addition.failure_counts[defect.cause] = 1;
+      if (defect.cause == kCrashCause || defect.cause == kHangCause) addition.aborted_runs = {run_index};
       addition.failures.push_back({run_index, defect, path, path});
     }
     for (const CampaignFailure& failure : result_.add_runs(addition)) remove_failure_files(failure);

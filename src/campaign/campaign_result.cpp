@@ -29,6 +29,7 @@ std::vector<CampaignFailure> CampaignResult::add_runs(const CampaignResult& othe
       maximum = candidate;
   }
   for (const auto& [cause, count] : other.failure_counts) failure_counts[cause] += count;
+  aborted_runs.insert(other.aborted_runs.begin(), other.aborted_runs.end());
   if (!other.first_page) first_page.reset();
   if (first_page && other.first_page) first_page->add_runs(*other.first_page);
   if (other.failures.empty()) return {};
@@ -44,13 +45,12 @@ std::vector<CampaignFailure> CampaignResult::add_runs(const CampaignResult& othe
   return excess_failures;
 }
 
-std::vector<CampaignFailure> CampaignResult::remove_failures(std::initializer_list<std::string_view> causes) {
+std::vector<CampaignFailure> CampaignResult::remove_aborted_runs() {
   std::vector<CampaignFailure> removed_failures;
-  for (CampaignFailure& failure : std::exchange(failures, {})) {
-    const bool is_removed = std::ranges::count(causes, failure.defect.cause) > 0;
-    if (is_removed && --failure_counts[failure.defect.cause] == 0) failure_counts.erase(failure.defect.cause);
-    (is_removed ? removed_failures : failures).push_back(std::move(failure));
-  }
+  for (CampaignFailure& failure : std::exchange(failures, {}))
+    (aborted_runs.contains(failure.run_index) ? removed_failures : failures).push_back(std::move(failure));
+  for (const char* cause : {kCrashCause, kHangCause}) failure_counts.erase(cause);
+  aborted_runs.clear();
   return removed_failures;
 }
 
@@ -82,6 +82,7 @@ BatchJson CampaignResult::format_json(double wall_s) const {
   }
   for (const auto& [name, maximum] : maxima)
     results["maxima_within_premise"][name] = {{"value", maximum.value}, {"run", maximum.run_index}};
+  if (!aborted_runs.empty()) results["aborted_runs"] = aborted_runs;
   if (first_page) results["first_page"] = first_page->get_state();
   results["throughput"] = {{"fault_timings_per_hour", compute_faults_per_hour(wall_s)}};
   return results;
@@ -96,6 +97,7 @@ CampaignResult CampaignResult::parse_json(const BatchJson& results) {
                      .max_failures_per_cause = results.at("max_failures"),
                      .scenario_path = results.at("scenario").get<std::string>()},
       .failure_counts = results.at("failure_counts"),
+      .aborted_runs = results.value("aborted_runs", std::set<int>()),
       .counts = results.at("coverage"),
       .first_page = results.contains("first_page") ? std::optional(FirstPage(results["first_page"])) : std::nullopt};
   for (const BatchJson& failure : results.at("failures")) {

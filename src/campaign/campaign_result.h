@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "batch/batch_document.h"
 #include "campaign/run_outcome.h"
 #include "report/first_page.h"
@@ -44,6 +46,8 @@ struct CampaignResult {
   CountTable failure_counts;
   /// The first of each cause, by run index.
   std::vector<CampaignFailure> failures;
+  /// The runs that crashed or hung, listed or not.
+  std::set<int> aborted_runs;
   /// The sums of RunOutcome::counts.
   std::map<std::string, CountTable> counts;
   std::map<std::string, CampaignMaximum> maxima;
@@ -58,8 +62,8 @@ struct CampaignResult {
 
   /// Adds the runs of `other`, and returns the failures of both that are not among the first of their cause.
   std::vector<CampaignFailure> add_runs(const CampaignResult& other);
-  /// Removes and returns the listed failures with one of `causes`, whose runs must have added nothing else.
-  std::vector<CampaignFailure> remove_failures(std::initializer_list<std::string_view> causes);
+  /// Removes aborted_runs from the sum, and returns their listed failures.
+  std::vector<CampaignFailure> remove_aborted_runs();
 
   /// Returns the members of campaign.json that BatchDocument::results holds.
   [[nodiscard]] BatchJson format_json(double wall_s) const;

@@ -1,7 +1,5 @@
 #include "campaign/campaign_tasks.h"
 
-#include <csignal>
-
 #include "batch/batch_document.h"
 #include "batch/remote_tasks.h"
 #include "campaign/restoration.h"
@@ -29,7 +27,7 @@ FailingScenario shrink_failure(const ShrinkTask& task, const NodeFactory& create
     };
     tasks.on_result = [&](int, const TaskResult& task_result) {
       // The candidate is untested, so the shrinking counts as interrupted too.
-      if (task_result.status == TaskStatus::kInterrupted) raise(SIGKILL);
+      propagate_interruption(task_result);
       for (const RunOutcome outcome = decode_outcome(task_result); const RunDefect& defect : outcome.defects) {
         if (defect.cause == task.defect.cause) found = defect;
       }

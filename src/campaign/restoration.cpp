@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
-#include <csignal>
-
 #include "batch/isolated_tasks.h"
 #include "core/error.h"
 #include "core/random.h"
@@ -26,7 +24,7 @@ std::string save_in_child_process(const Scenario& scenario, RunOptions options, 
   };
   tasks.on_result = [](int, const TaskResult& result) {
     // Nothing has been tested, so this task counts as interrupted too.
-    if (result.status == TaskStatus::kInterrupted) raise(SIGKILL);
+    propagate_interruption(result);
     if (result.status != TaskStatus::kCompleted) throw StateError(result.text);
   };
   run_isolated_tasks(tasks);

@@ -2,19 +2,27 @@
 
 #include <nats/nats.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
 #include <regex>
 #include <thread>
 
 #include "config/text_input.h"
 #include "core/error.h"
+#include "queue/handshake_timeout.h"
+#include "queue/job_protocol.h"
 
 namespace peerex {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr std::int64_t kRequestTimeoutMs = 5000;
 constexpr std::int64_t kPingIntervalMs = 3000;
-constexpr std::int64_t kReconnectIntervalMs = 500;
+constexpr std::chrono::milliseconds kReconnectInterval{500};
+/// The library reports a refused certificate and a server that stops in the handshake alike. Only the first repeats.
+constexpr int kMaxHandshakeErrorCount = 8;
 constexpr std::size_t kMaxUrlBytes = 1000;
 
 template <auto destroy>
@@ -44,6 +52,16 @@ void check_status(natsStatus status, std::string_view operation) {
   if (status != NATS_OK) throw QueueError(fmt::format("cannot {}: {}", operation, describe_status(status)));
 }
 
+/// `error_code` is that of the server's reply, or 0 if none has arrived.
+void check_reply(natsStatus status, jsErrCode error_code, std::string_view operation) {
+  constexpr std::array kOutageCodes{
+      jsErrCode{},           JSClusterIncompleteErr, JSClusterNoPeersErr, JSClusterNotAssignedErr, JSClusterNotAvailErr,
+      JSClusterNotLeaderErr, JSConsumerOfflineErr,   JSNotEnabledErr,     JSStreamNotFoundErr,     JSStreamOfflineErr};
+  if (status == NATS_MAX_PAYLOAD || std::ranges::count(kOutageCodes, error_code) == 0)
+    throw QueueLimitError(fmt::format("cannot {}: {}", operation, describe_status(status)));
+  check_status(status, operation);
+}
+
 void check_option(natsStatus status, std::string_view option, const std::filesystem::path& path) {
   if (status != NATS_OK) throw InputError("{} {}: {}", option, path.string(), describe_status(status));
 }
@@ -57,12 +75,19 @@ std::string parse_server_address(const std::string& url) {
   return match[1];
 }
 
+/// The library copies credentials into a JSON string as they are.
+std::string escape_json(const std::string& text) {
+  const std::string quoted = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
 void set_credentials(natsOptions* settings, const std::filesystem::path& path) {
   const std::string line = boost::trim_copy(normalise_text(read_input_file(path), path));
   const std::size_t separator = line.find(':');
   if (separator == std::string::npos || line.find('\n') != std::string::npos)
     throw InputError("--queue-credentials {}: expected one line, USER:PASSWORD", path.string());
-  natsOptions_SetUserInfo(settings, line.substr(0, separator).c_str(), line.substr(separator + 1).c_str());
+  natsOptions_SetUserInfo(settings, escape_json(line.substr(0, separator)).c_str(),
+                          escape_json(line.substr(separator + 1)).c_str());
 }
 
 void apply_options(natsOptions* settings, const QueueOptions& options) {
@@ -72,8 +97,8 @@ void apply_options(natsOptions* settings, const QueueOptions& options) {
   natsOptions_SetTimeout(settings, kRequestTimeoutMs);
   natsOptions_SetWriteDeadline(settings, kRequestTimeoutMs);
   natsOptions_SetPingInterval(settings, kPingIntervalMs);
-  natsOptions_SetMaxReconnect(settings, -1);
-  natsOptions_SetReconnectWait(settings, kReconnectIntervalMs);
+  // The library's reconnection has no HandshakeTimeout, and blocks every call during its handshake.
+  natsOptions_SetAllowReconnect(settings, false);
   natsOptions_SetSendAsap(settings, true);
   natsOptions_SetFailRequestsOnDisconnect(settings, true);
   // A pulled message keeps its own subject, so only a subscription for each request can match it to that request.
@@ -92,47 +117,79 @@ QueueMessage copy_message(const MessageHandle& message) {
   const char* const reply_subject = natsMsg_GetReply(message.get());
   const int size = natsMsg_GetDataLength(message.get());
   return {size == 0 ? "" : std::string(natsMsg_GetData(message.get()), size),
-          reply_subject == nullptr ? "" : reply_subject};
+          reply_subject == nullptr ? "" : reply_subject, natsMsg_GetSequence(message.get())};
+}
+
+/// An acknowledgement's subject is $JS.ACK.[DOMAIN.ACCOUNT.]STREAM.CONSUMER.DELIVERY_COUNT and four or more tokens.
+int parse_delivery_count(const std::string& reply_subject) {
+  constexpr std::size_t kShortTokenCount = 9;
+  std::vector<std::string> tokens;
+  boost::split(tokens, reply_subject, [](char character) { return character == '.'; });
+  if (tokens.size() < kShortTokenCount) throw QueueError("a message has the invalid reply subject " + reply_subject);
+  return std::stoi(tokens.at(tokens.size() == kShortTokenCount ? 4 : 6));
 }
 
 }  // namespace
 
 struct QueueConnection::Handles {
   LibraryScope library;
-  std::string address;
+  Handle<natsOptions, natsOptions_Destroy> settings;
   Handle<natsConnection, natsConnection_Destroy> connection;
   Handle<jsCtx, jsCtx_Destroy> jetstream;
   Handle<natsSubscription, natsSubscription_Destroy> subscription;
 };
 
-QueueConnection::QueueConnection(const QueueOptions& options) : handles_(std::make_unique<Handles>()) {
-  handles_->address = parse_server_address(options.url);
-  natsOptions* new_settings = nullptr;
-  check_status(natsOptions_Create(&new_settings), "start the NATS client");
-  const Handle<natsOptions, natsOptions_Destroy> settings(new_settings);
-  apply_options(settings.get(), options);
-
-  natsConnection* connection = nullptr;
-  const natsStatus status = natsConnection_Connect(&connection, settings.get());
-  handles_->connection.reset(connection);
-  if (status == NATS_CONNECTION_AUTH_FAILED || status == NATS_SSL_ERROR || status == NATS_SECURE_CONNECTION_WANTED ||
-      status == NATS_PROTOCOL_ERROR) {
-    throw InputError("cannot connect to {}: {}; check --queue, --queue-credentials, --queue-ca and --queue-certificate",
-                     handles_->address, describe_status(status));
-  }
-  check_status(status, "connect to " + handles_->address);
-  jsCtx* jetstream = nullptr;
-  check_status(natsConnection_JetStream(&jetstream, connection, nullptr), "use JetStream");
-  handles_->jetstream.reset(jetstream);
+QueueConnection::QueueConnection(const QueueOptions& options, std::string subscribed_subject)
+    : address_(parse_server_address(options.url)),
+      subscribed_subject_(std::move(subscribed_subject)),
+      handles_(std::make_unique<Handles>()) {
+  natsOptions* settings = nullptr;
+  check_status(natsOptions_Create(&settings), "start the NATS client");
+  handles_->settings.reset(settings);
+  apply_options(settings, options);
 }
 
 QueueConnection::~QueueConnection() = default;
 
+void QueueConnection::open_connection() {
+  handles_->subscription.reset();
+  handles_->jetstream.reset();
+  handles_->connection.reset();
+  natsConnection* connection = nullptr;
+  const HandshakeTimeout timeout{std::chrono::milliseconds(kRequestTimeoutMs)};
+  const natsStatus status = natsConnection_Connect(&connection, handles_->settings.get());
+  handles_->connection.reset(connection);
+  if (timeout.has_expired()) check_status(NATS_TIMEOUT, "connect to " + address_);
+  const bool is_handshake_error = status == NATS_SSL_ERROR || status == NATS_PROTOCOL_ERROR;
+  handshake_error_count_ = is_handshake_error && !connection_time_ ? handshake_error_count_ + 1 : 0;
+  if (status == NATS_CONNECTION_AUTH_FAILED || status == NATS_SECURE_CONNECTION_WANTED ||
+      handshake_error_count_ == kMaxHandshakeErrorCount) {
+    throw InputError("cannot connect to {}: {}; check --queue, --queue-credentials, --queue-ca and --queue-certificate",
+                     address_, describe_status(status));
+  }
+  check_status(status, "connect to " + address_);
+  jsCtx* jetstream = nullptr;
+  check_status(natsConnection_JetStream(&jetstream, connection, nullptr), "use JetStream");
+  handles_->jetstream.reset(jetstream);
+  natsSubscription* subscription = nullptr;
+  check_status(natsConnection_SubscribeSync(&subscription, connection, subscribed_subject_.c_str()), "subscribe");
+  handles_->subscription.reset(subscription);
+  connection_time_ = Clock::now();
+}
+
+bool QueueConnection::is_connected() const {
+  return handles_->subscription && natsConnection_Status(handles_->connection.get()) == NATS_CONN_STATUS_CONNECTED;
+}
+
+void QueueConnection::ensure_connection() {
+  if (is_connected()) return;
+  std::this_thread::sleep_until(attempt_time_ + kReconnectInterval);
+  attempt_time_ = Clock::now();
+  open_connection();
+}
+
 void QueueConnection::check_connection() const {
-  const natsConnStatus status = natsConnection_Status(handles_->connection.get());
-  if (status == NATS_CONN_STATUS_CLOSED)
-    throw std::runtime_error(fmt::format("{} no longer accepts this client; check its credentials", handles_->address));
-  if (status != NATS_CONN_STATUS_CONNECTED) throw QueueError("no connection to " + handles_->address);
+  if (!is_connected()) throw QueueError("no connection to " + address_);
 }
 
 void QueueConnection::check_jetstream() {
@@ -140,14 +197,8 @@ void QueueConnection::check_jetstream() {
   const natsStatus status = js_GetAccountInfo(&information, handles_->jetstream.get(), nullptr, nullptr);
   jsAccountInfo_Destroy(information);
   if (status == NATS_OK) return;
-  throw InputError("{} offers no JetStream to this user ({}); start nats-server with --jetstream", handles_->address,
+  throw InputError("{} offers no JetStream to this user ({}); start nats-server with --jetstream", address_,
                    describe_status(status));
-}
-
-void QueueConnection::subscribe_to(const std::string& subject) {
-  natsSubscription* subscription = nullptr;
-  check_status(natsConnection_SubscribeSync(&subscription, handles_->connection.get(), subject.c_str()), "subscribe");
-  handles_->subscription.reset(subscription);
 }
 
 void QueueConnection::send_message(const std::string& subject, std::string_view data) {
@@ -174,7 +225,9 @@ void QueueConnection::create_stream(const std::string& stream, const std::string
   config.SubjectsLen = 1;
   config.Retention = js_WorkQueuePolicy;
   config.Storage = js_MemoryStorage;
-  check_status(js_AddStream(nullptr, handles_->jetstream.get(), &config, nullptr, nullptr), "create a stream");
+  jsErrCode error_code{};
+  const natsStatus status = js_AddStream(nullptr, handles_->jetstream.get(), &config, nullptr, &error_code);
+  check_reply(status, error_code, "create a stream");
 }
 
 void QueueConnection::delete_stream(const std::string& stream) {
@@ -215,10 +268,13 @@ void QueueConnection::create_consumer(const std::string& stream, const std::stri
   config.FilterSubject = subject.c_str();
   config.AckPolicy = js_AckExplicit;
   config.AckWait = std::chrono::nanoseconds(redelivery_time).count();
-  config.MaxAckPending = INT32_MAX;
+  // The submitter limits the number of tasks.
+  config.MaxAckPending = -1;
   config.InactiveThreshold = std::chrono::nanoseconds(inactivity_timeout).count();
-  check_status(js_AddConsumer(nullptr, handles_->jetstream.get(), stream.c_str(), &config, nullptr, nullptr),
-               "create a consumer");
+  jsErrCode error_code{};
+  const natsStatus status =
+      js_AddConsumer(nullptr, handles_->jetstream.get(), stream.c_str(), &config, nullptr, &error_code);
+  check_reply(status, error_code, "create a consumer");
 }
 
 bool QueueConnection::has_consumer(const std::string& stream, const std::string& consumer) {
@@ -232,19 +288,42 @@ bool QueueConnection::has_consumer(const std::string& stream, const std::string&
   return status == NATS_OK;
 }
 
-void QueueConnection::store_message(const std::string& subject, std::string_view data) {
+bool QueueConnection::has_message(const std::string& stream, const std::string& subject) {
   check_connection();
-  check_status(js_Publish(nullptr, handles_->jetstream.get(), subject.c_str(), data.data(),
-                          static_cast<int>(data.size()), nullptr, nullptr),
-               "store a message");
+  jsOptions options;
+  jsOptions_Init(&options);
+  options.Stream.Info.SubjectsFilter = subject.c_str();
+  jsStreamInfo* new_info = nullptr;
+  const natsStatus status = js_GetStreamInfo(&new_info, handles_->jetstream.get(), stream.c_str(), &options, nullptr);
+  if (status == NATS_NOT_FOUND) return false;
+  check_status(status, "query a stream");
+  const Handle<jsStreamInfo, jsStreamInfo_Destroy> info(new_info);
+  return info->State.Subjects != nullptr && info->State.Subjects->Count > 0;
 }
 
-std::string QueueConnection::read_last_message(const std::string& stream, const std::string& subject) {
+void QueueConnection::store_message(const std::string& subject, std::string_view data) {
+  check_connection();
+  jsErrCode error_code{};
+  const natsStatus status = js_Publish(nullptr, handles_->jetstream.get(), subject.c_str(), data.data(),
+                                       static_cast<int>(data.size()), nullptr, &error_code);
+  check_reply(status, error_code, "store a message");
+}
+
+std::optional<QueueMessage> QueueConnection::read_last_message(const std::string& stream, const std::string& subject) {
   check_connection();
   natsMsg* message = nullptr;
-  check_status(js_GetLastMsg(&message, handles_->jetstream.get(), stream.c_str(), subject.c_str(), nullptr, nullptr),
-               "read a message");
-  return copy_message(MessageHandle(message)).data;
+  const natsStatus status =
+      js_GetLastMsg(&message, handles_->jetstream.get(), stream.c_str(), subject.c_str(), nullptr, nullptr);
+  if (status == NATS_NOT_FOUND) return std::nullopt;
+  check_status(status, "read a message");
+  return copy_message(MessageHandle(message));
+}
+
+void QueueConnection::delete_message(const std::string& stream, std::uint64_t sequence) {
+  check_connection();
+  jsErrCode error_code{};
+  const natsStatus status = js_DeleteMsg(handles_->jetstream.get(), stream.c_str(), sequence, nullptr, &error_code);
+  if (error_code == 0) check_status(status, "delete a message");
 }
 
 // The library's fetch cannot return at once from an empty queue, and keeps a late message until its next call.
@@ -260,7 +339,9 @@ std::optional<QueueMessage> QueueConnection::pull_message(const std::string& str
                "pull a message");
   QueueMessage message = copy_message(MessageHandle(reply));
   // The server's status messages, such as "no messages", take no acknowledgement.
-  return message.reply_subject.empty() ? std::nullopt : std::optional(std::move(message));
+  if (message.reply_subject.empty()) return std::nullopt;
+  message.delivery_count = parse_delivery_count(message.reply_subject);
+  return message;
 }
 
 void QueueConnection::acknowledge_message(const std::string& reply_subject, Acknowledgement acknowledgement) {
@@ -268,9 +349,11 @@ void QueueConnection::acknowledge_message(const std::string& reply_subject, Ackn
 }
 
 void check_queue(const QueueOptions& options) try {
-  QueueConnection(options).check_jetstream();
+  QueueConnection connection(options, kAnnouncementSubject);
+  connection.ensure_connection();
+  connection.check_jetstream();
 } catch (const QueueError& error) {
-  throw InputError("--queue: {}", error.what());
+  throw InputError("{}; check --queue, --queue-credentials, --queue-ca and --queue-certificate", error.what());
 }
 
 bool OutageReporter::try_requests(const std::function<void()>& use_queue) {

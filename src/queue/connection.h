@@ -18,26 +18,41 @@ class QueueError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The server has refused a request because of its limits or settings. It succeeds later only if others free space.
+class QueueLimitError : public QueueError {
+  using QueueError::QueueError;
+};
+
 struct QueueMessage {
   std::string data;
   std::string reply_subject;
+  /// Only from read_last_message().
+  std::uint64_t sequence = 0;
+  /// Only from pull_message(). 1 for the first delivery.
+  int delivery_count = 0;
 };
 
 enum class Acknowledgement : std::uint8_t { kDone, kInProgress, kReturned };
 
-/// A connection that renews itself after any outage. Its functions throw QueueError until then, after 5 s at most.
+/// Its functions throw QueueError during an outage, after 5 s at most, and then until ensure_connection() succeeds.
 /// A process has one at a time, and has further threads while it does.
 class QueueConnection {
  public:
-  /// Throws QueueError if no server answers, and InputError for bad options or a refusal.
-  explicit QueueConnection(const QueueOptions& options);
+  /// Does not connect. receive_message() gets the messages of `subscribed_subject`. Throws InputError for bad options.
+  QueueConnection(const QueueOptions& options, std::string subscribed_subject);
   ~QueueConnection();
+
+  /// Connects unless there is a connection. Throws InputError if the server refuses this client.
+  void ensure_connection();
+  /// Returns when the latest connection was made.
+  [[nodiscard]] std::optional<std::chrono::steady_clock::time_point> get_connection_time() const {
+    return connection_time_;
+  }
 
   /// Throws InputError if the server has no JetStream for this user.
   void check_jetstream();
 
-  // These messages are not stored, and can be lost. A connection has one subscription.
-  void subscribe_to(const std::string& subject);
+  // These messages are not stored, and can be lost.
   void send_message(const std::string& subject, std::string_view data);
   [[nodiscard]] std::optional<QueueMessage> receive_message();
 
@@ -54,18 +69,30 @@ class QueueConnection {
                        std::chrono::seconds redelivery_time, std::chrono::seconds inactivity_timeout = {});
   [[nodiscard]] bool has_consumer(const std::string& stream, const std::string& consumer);
 
+  [[nodiscard]] bool has_message(const std::string& stream, const std::string& subject);
   /// Returns once a stream has the message.
   void store_message(const std::string& subject, std::string_view data);
-  [[nodiscard]] std::string read_last_message(const std::string& stream, const std::string& subject);
+  [[nodiscard]] std::optional<QueueMessage> read_last_message(const std::string& stream, const std::string& subject);
+  /// Succeeds if there is none.
+  void delete_message(const std::string& stream, std::uint64_t sequence);
+  /// Requires max_wait_time > 0: the server answers a pull without one from a count of messages that can be too low.
   [[nodiscard]] std::optional<QueueMessage> pull_message(const std::string& stream, const std::string& consumer,
-                                                         std::chrono::milliseconds max_wait_time = {});
+                                                         std::chrono::milliseconds max_wait_time);
   void acknowledge_message(const std::string& reply_subject, Acknowledgement acknowledgement);
 
  private:
   struct Handles;
 
+  void open_connection();
+  [[nodiscard]] bool is_connected() const;
   void check_connection() const;
 
+  std::string address_;
+  std::string subscribed_subject_;
+  std::chrono::steady_clock::time_point attempt_time_;
+  std::optional<std::chrono::steady_clock::time_point> connection_time_;
+  /// In consecutive attempts before the first connection.
+  int handshake_error_count_ = 0;
   std::unique_ptr<Handles> handles_;
 };
 

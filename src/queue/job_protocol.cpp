@@ -17,8 +17,9 @@ bool is_checksum(std::string_view text) {
   return text.size() == kChecksumLength && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
-std::string get_chunk_subject(const JobAnnouncement& job, std::string_view checksum) {
-  return job.get_subject(fmt::format("chunks.{}", checksum));
+/// Messages with different headers share no chunk, so that each can delete its own.
+std::string get_chunk_subject(const JobAnnouncement& job, std::string_view header_line, std::string_view checksum) {
+  return job.get_subject(fmt::format("chunks.{}-{}", compute_checksum_text(header_line), checksum));
 }
 
 /// Returns the first line of `data`, and removes it.
@@ -26,6 +27,26 @@ std::string_view take_line(std::string_view& data) {
   const std::string_view line = data.substr(0, data.find('\n'));
   data.remove_prefix(std::min(line.size() + 1, data.size()));
   return line;
+}
+
+/// Returns nullopt if a chunk is missing. Then a copy of the message has been handled, or the stream has been replaced.
+std::optional<JobMessage> read_chunks(QueueConnection& connection, const JobAnnouncement& job,
+                                      const QueueMessage& stored) {
+  std::string_view data = stored.data;
+  JobMessage message{.header_line = std::string(take_line(data)),
+                     .delivery_count = stored.delivery_count,
+                     .receipt = {stored.reply_subject, job.get_stream()}};
+  for (std::string_view checksums = take_line(data); !checksums.empty(); checksums.remove_prefix(kChecksumLength)) {
+    const std::string_view checksum = checksums.substr(0, kChecksumLength);
+    if (!is_checksum(checksum) || message.body.size() > kMaxBodyBytes) throw QueueError("a message is damaged");
+    const std::optional<QueueMessage> chunk =
+        connection.read_last_message(job.get_stream(), get_chunk_subject(job, message.header_line, checksum));
+    if (!chunk) return std::nullopt;
+    message.body += chunk->data;
+    message.receipt.chunk_sequences.push_back(chunk->sequence);
+  }
+  message.body += data;
+  return message;
 }
 
 std::size_t check_zstd_result(std::size_t result) {
@@ -51,25 +72,37 @@ void store_job_message(QueueConnection& connection, const JobAnnouncement& job, 
                        const nlohmann::json& header, std::string_view body) {
   if (body.size() > kMaxBodyBytes)
     throw std::runtime_error(fmt::format("a job's {} exceed the limit of {} MiB", name, kMaxBodyBytes >> 20));
+  const std::string header_line = format_header(header);
   std::string checksums;
   for (; body.size() > kMaxChunkBytes; body.remove_prefix(kMaxChunkBytes)) {
     const std::string_view chunk = body.substr(0, kMaxChunkBytes);
     const std::string checksum = compute_checksum_text(chunk);
-    connection.store_message(get_chunk_subject(job, checksum), chunk);
+    connection.store_message(get_chunk_subject(job, header_line, checksum), chunk);
     checksums += checksum;
   }
-  connection.store_message(job.get_subject(name), fmt::format("{}\n{}\n{}", format_header(header), checksums, body));
+  connection.store_message(job.get_subject(name), fmt::format("{}\n{}\n{}", header_line, checksums, body));
 }
 
-std::string read_message_body(QueueConnection& connection, const JobAnnouncement& job, std::string_view data) {
-  take_line(data);
-  std::string body;
-  for (std::string_view checksums = take_line(data); !checksums.empty(); checksums.remove_prefix(kChecksumLength)) {
-    const std::string_view checksum = checksums.substr(0, kChecksumLength);
-    if (!is_checksum(checksum) || body.size() > kMaxBodyBytes) throw QueueError("a message is damaged");
-    body += connection.read_last_message(job.get_stream(), get_chunk_subject(job, checksum));
-  }
-  return body.append(data);
+std::string read_job_inputs(QueueConnection& connection, const JobAnnouncement& job) {
+  const std::optional<QueueMessage> stored =
+      connection.read_last_message(job.get_stream(), job.get_subject(kInputsName));
+  std::optional<JobMessage> message = stored ? read_chunks(connection, job, *stored) : std::nullopt;
+  if (!message) throw QueueError("the server has lost the job's inputs");
+  return std::move(message->body);
+}
+
+std::optional<JobMessage> pull_job_message(QueueConnection& connection, const JobAnnouncement& job,
+                                           const std::string& name, std::chrono::milliseconds max_wait_time) {
+  const std::optional<QueueMessage> stored = connection.pull_message(job.get_stream(), name, max_wait_time);
+  if (!stored) return std::nullopt;
+  std::optional<JobMessage> message = read_chunks(connection, job, *stored);
+  if (!message) connection.acknowledge_message(stored->reply_subject, Acknowledgement::kDone);
+  return message;
+}
+
+void remove_job_message(QueueConnection& connection, const MessageReceipt& receipt) {
+  connection.acknowledge_message(receipt.reply_subject, Acknowledgement::kDone);
+  for (const std::uint64_t sequence : receipt.chunk_sequences) connection.delete_message(receipt.stream, sequence);
 }
 
 std::string compress_task(std::string_view task, std::string_view dictionary) {

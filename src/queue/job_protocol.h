@@ -47,8 +47,11 @@ struct WorkerStatus {
   int job_count = 0;
   /// Why the worker takes no task of this job, or empty.
   std::string refusal;
+  /// The latest QueueLimitError for one of its results, and the job's generation at that time.
+  std::string limit_error;
+  int limit_error_generation = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerStatus, worker, job_count, refusal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerStatus, worker, job_count, refusal, limit_error, limit_error_generation)
 
 struct TaskHeader {
   int index = 0;
@@ -56,8 +59,10 @@ struct TaskHeader {
   /// Tasks of one group share their beginning, each until its divergence_ns. -1 for a task that shares nothing.
   int group = -1;
   std::int64_t divergence_ns = 0;
+  /// The worker on which the task has crashed or hung, if another one can confirm that.
+  std::string excluded_worker;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskHeader, index, attempt, group, divergence_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TaskHeader, index, attempt, group, divergence_ns, excluded_worker)
 
 struct ResultHeader {
   int index = 0;
@@ -65,8 +70,12 @@ struct ResultHeader {
   /// A TaskStatus.
   int status = 0;
   std::string worker;
+  /// The worker has not run the task, and leaves it to others.
+  bool is_declined = false;
+  /// The worker has not run the task, because too many workers have ended with it.
+  bool is_abandoned = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResultHeader, index, attempt, status, worker)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResultHeader, index, attempt, status, worker, is_declined, is_abandoned)
 
 [[nodiscard]] std::string format_header(const nlohmann::json& header);
 
@@ -82,9 +91,28 @@ template <typename Header>
 /// Stores a message of the job. A body that a server's default limit would refuse is stored apart, in chunks.
 void store_job_message(QueueConnection& connection, const JobAnnouncement& job, std::string_view name,
                        const nlohmann::json& header, std::string_view body);
-/// Returns the body of such a message.
-[[nodiscard]] std::string read_message_body(QueueConnection& connection, const JobAnnouncement& job,
-                                            std::string_view data);
+
+/// What a message occupies in its stream.
+struct MessageReceipt {
+  std::string reply_subject;
+  std::string stream;
+  std::vector<std::uint64_t> chunk_sequences;
+};
+
+struct JobMessage {
+  std::string header_line;
+  std::string body;
+  int delivery_count = 0;
+  MessageReceipt receipt;
+};
+
+[[nodiscard]] std::string read_job_inputs(QueueConnection& connection, const JobAnnouncement& job);
+/// Returns the next message of the consumer `name`, if one arrives within `max_wait_time`.
+[[nodiscard]] std::optional<JobMessage> pull_job_message(QueueConnection& connection, const JobAnnouncement& job,
+                                                         const std::string& name,
+                                                         std::chrono::milliseconds max_wait_time);
+/// Removes a message that has been handled, and its chunks.
+void remove_job_message(QueueConnection& connection, const MessageReceipt& receipt);
 
 /// The tasks of a job are alike, so each is compressed with the job's first one as its `dictionary`.
 [[nodiscard]] std::string compress_task(std::string_view task, std::string_view dictionary);

@@ -51,7 +51,8 @@ class Runner {
   }
 
   void send_result(int number, const TaskResult& result) const {
-    context_.channel.send_message(format_json_line(BatchJson::array({number, result.status, result.text})));
+    context_.channel.send_message(
+        format_json_line(BatchJson::array({number, result.status, result.text, result.lacks_resources})));
   }
 
   /// For a task with a shared beginning it does not return, and takes all further tasks as members of that group.
@@ -95,7 +96,7 @@ void run_runner(int inputs_number, int timeout_s) {
     runner.load_inputs(inputs_number);
     runner.run_tasks();
   } catch (const std::exception& error) {
-    std::fputs(describe_error(error).c_str(), stderr);
+    exit_with_error(error);
   }
   _exit(EXIT_FAILURE);
 }

@@ -12,15 +12,21 @@ namespace peerex {
 RunnerPool::RunnerPool(const std::filesystem::path& parent_directory, int max_idle_count)
     : directory_(parent_directory), max_idle_count_(max_idle_count) {}
 
-int RunnerPool::write_input(std::string_view content) {
-  const std::filesystem::path path = get_input_path(directory_.get_path(), ++serial_number_);
-  write_at(open_file(path, O_WRONLY | O_CREAT | O_EXCL), 0, std::as_bytes(std::span(content)),
-           "cannot write " + path.string());
-  return serial_number_;
+void RunnerPool::write_input(int number, std::string_view content) {
+  const std::filesystem::path path = get_input_path(directory_.get_path(), number);
+  try {
+    write_at(open_file(path, O_WRONLY | O_CREAT | O_EXCL), 0, std::as_bytes(std::span(content)),
+             "cannot write " + path.string());
+  } catch (const std::system_error&) {
+    remove(path);
+    throw;
+  }
 }
 
 void RunnerPool::add_job(const std::string& job_id, std::string_view inputs) {
-  inputs_numbers_[job_id] = write_input(inputs);
+  const int number = allocate_number();
+  write_input(number, inputs);
+  inputs_numbers_[job_id] = number;
 }
 
 void RunnerPool::remove_job(const std::string& job_id) {
@@ -94,12 +100,12 @@ RunnerPool::Runner& RunnerPool::start_runner(const JobAnnouncement& job) {
   return runners_[serial_number_] = {.job_id = job.id, .run_bytes = job.run_bytes, .process = process};
 }
 
-int RunnerPool::start_task(const JobAnnouncement& job, const TaskHeader& header, std::string_view body) {
+void RunnerPool::start_task(int number, const JobAnnouncement& job, const TaskHeader& header, std::string_view body) {
   // Groups are queued one after the other.
   remove_runners([&](const Runner& runner) {
     return runner.job_id == job.id && runner.task_numbers.empty() && runner.group >= 0 && runner.group < header.group;
   });
-  const int number = write_input(body);
+  write_input(number, body);
   Runner* runner = find_runner(job.id, header);
   if (runner == nullptr) runner = &start_runner(job);
   runner->group = header.group;
@@ -108,7 +114,6 @@ int RunnerPool::start_task(const JobAnnouncement& job, const TaskHeader& header,
   runner->task_numbers.insert(number);
   runner->process->send_task(number);
   remove_idle_runner(max_idle_count_);
-  return number;
 }
 
 RunnerPool::Events RunnerPool::poll_runners(std::chrono::milliseconds max_wait_time) {
@@ -118,7 +123,7 @@ RunnerPool::Events RunnerPool::poll_runners(std::chrono::milliseconds max_wait_t
     const int task_number = message.at(0);
     for (auto& [number, runner] : runners_) runner.task_numbers.erase(task_number);
     remove(get_input_path(directory_.get_path(), task_number));
-    events.results.emplace_back(task_number, TaskResult{message.at(1), message.at(2)});
+    events.results.emplace_back(task_number, TaskResult{message.at(1), message.at(2), message.at(3)});
   };
   for (const auto& [number, result] : TaskProcess::poll_processes(processes_, max_wait_time, add_result)) {
     const Runner& ended_runner = runners_.at(number);

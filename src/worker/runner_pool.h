@@ -14,7 +14,7 @@ namespace peerex {
 class RunnerPool {
  public:
   struct Events {
-    /// By the number that start_task() returned.
+    /// By the number that start_task() got.
     std::vector<std::pair<int, TaskResult>> results;
     /// By job id: why a runner cannot run the job. Its tasks get no result.
     std::map<std::string, std::string> refusals;
@@ -30,8 +30,9 @@ class RunnerPool {
 
   /// Returns whether the memory holds another task of `job`. It ends idle runners if that helps.
   [[nodiscard]] bool reserve_memory(const JobAnnouncement& job);
-  /// Requires has_job(). Returns the task's serial number.
-  [[nodiscard]] int start_task(const JobAnnouncement& job, const TaskHeader& header, std::string_view body);
+  [[nodiscard]] int allocate_number() { return ++serial_number_; }
+  /// Requires has_job(), and a `number` from allocate_number().
+  void start_task(int number, const JobAnnouncement& job, const TaskHeader& header, std::string_view body);
   [[nodiscard]] Events poll_runners(std::chrono::milliseconds max_wait_time);
 
  private:
@@ -46,7 +47,7 @@ class RunnerPool {
     std::list<TaskProcess>::iterator process;
   };
 
-  [[nodiscard]] int write_input(std::string_view content);
+  void write_input(int number, std::string_view content);
   [[nodiscard]] Runner* find_runner(const std::string& job_id, const TaskHeader& header);
   Runner& start_runner(const JobAnnouncement& job);
   void remove_runners(const std::function<bool(const Runner&)>& is_removed);

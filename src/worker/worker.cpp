@@ -6,6 +6,7 @@
 #include "batch/remote_tasks.h"
 #include "core/cpus.h"
 #include "core/error.h"
+#include "core/error_description.h"
 #include "core/stop_signal.h"
 #include "plugin/library.h"
 #include "report/wording.h"
@@ -18,8 +19,13 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::seconds kProgressInterval{2};
-/// The tasks and results of a silent job are kept for this long, which outlasts a restart of the server.
+constexpr std::chrono::milliseconds kTaskWaitTime{20};
+/// The tasks and results of a job are kept until one connection has had no announcement of it for this long.
 constexpr std::chrono::seconds kJobRetentionTime{60};
+/// A job is refused for this long after the machine has lacked a resource for it.
+constexpr std::chrono::seconds kResourceRefusalTime{30};
+/// Requests also fail briefly when a job ends or its stream is replaced.
+constexpr int kMaxQuietErrorCount = 3;
 
 std::string get_host_name() {
   utsname names{};
@@ -34,12 +40,13 @@ class Worker {
         name_(fmt::format("{}/{}", get_host_name(), getpid())),
         program_(identify_exact_program()),
         pool_(options.directory, options.job_count + 2),
-        outages_(options.on_log) {}
+        outages_(options.on_log),
+        connection_(options.queue, kAnnouncementSubject) {}
 
   void run_tasks() {
     while (!has_stop_signal() && !is_idle_timeout_over()) {
       outages_.try_requests([this] {
-        if (!connection_) connect_to_queue();
+        connect_to_queue();
         receive_announcements();
         report_progress();
         publish_results();
@@ -49,16 +56,15 @@ class Worker {
       // A terminal's Ctrl-C has ended the runners too.
       if (has_stop_signal()) break;
       for (auto& [number, result] : events.results) finish_task(number, std::move(result));
-      for (const auto& [id, refusal] : events.refusals) refuse_job(jobs_.at(id), refusal);
-      remove_absent_jobs();
+      for (const auto& [id, refusal] : events.refusals) decline_tasks(jobs_.at(id), refusal);
     }
-    for (auto& [id, job] : jobs_) return_tasks(job);
+    return_tasks();
   }
 
  private:
   struct Task {
-    TaskHeader header;
-    std::string reply_subject;
+    ResultHeader header;
+    MessageReceipt receipt;
     Clock::time_point start_time = Clock::now();
     /// Set until the queue has it.
     std::optional<TaskResult> result;
@@ -68,6 +74,11 @@ class Worker {
     JobAnnouncement announcement;
     Clock::time_point announcement_time;
     std::string refusal;
+    Clock::time_point refusal_end_time = Clock::time_point::max();
+    std::string limit_error;
+    int limit_error_generation = 0;
+    /// Consecutive failed requests.
+    int error_count = 0;
     /// No request for it has failed since its last announcement.
     bool is_available = false;
     /// By serial number.
@@ -92,9 +103,9 @@ class Worker {
   }
 
   void connect_to_queue() {
-    connection_.emplace(options_.queue);
-    connection_->subscribe_to(kAnnouncementSubject);
-    options_.on_log(fmt::format("{} is connected, with --jobs {}", name_, options_.job_count));
+    const bool is_first_connection = !connection_.get_connection_time();
+    connection_.ensure_connection();
+    if (is_first_connection) options_.on_log(fmt::format("{} is connected, with --jobs {}", name_, options_.job_count));
   }
 
   [[nodiscard]] std::string find_refusal(const JobAnnouncement& job) const {
@@ -110,7 +121,7 @@ class Worker {
   }
 
   void receive_announcements() {
-    while (const std::optional<QueueMessage> message = connection_->receive_message()) {
+    while (const std::optional<QueueMessage> message = connection_.receive_message()) {
       const std::optional<JobAnnouncement> announcement = parse_header<JobAnnouncement>(message->data);
       if (!announcement || !announcement->is_valid()) continue;
       const auto [entry, is_new] = jobs_.try_emplace(announcement->id);
@@ -123,8 +134,10 @@ class Worker {
         job.refusal = find_refusal(*announcement);
         log_job(job, job.refusal.empty() ? "accepted" : "refused: " + job.refusal);
       }
-      connection_->send_message(announcement->get_status_subject(),
-                                format_header(WorkerStatus{name_, options_.job_count, job.refusal}));
+      if (Clock::now() > job.refusal_end_time) job.refusal.clear();
+      connection_.send_message(announcement->get_status_subject(),
+                               format_header(WorkerStatus{name_, options_.job_count, job.refusal, job.limit_error,
+                                                          job.limit_error_generation}));
     }
     remove_absent_jobs();
   }
@@ -132,7 +145,8 @@ class Worker {
   void remove_absent_jobs() {
     std::erase_if(jobs_, [this](const auto& entry) {
       const auto& [id, job] = entry;
-      if (!job.announcement.has_ended && Clock::now() < job.announcement_time + kJobRetentionTime) return false;
+      const Clock::time_point silence_time = std::max(job.announcement_time, connection_.get_connection_time().value());
+      if (!job.announcement.has_ended && Clock::now() < silence_time + kJobRetentionTime) return false;
       log_job(job, fmt::format("{}; tasks finished here: {}",
                                job.announcement.has_ended ? "ended" : "no longer announced", job.finished_count));
       pool_.remove_job(id);
@@ -143,33 +157,42 @@ class Worker {
   void report_progress() {
     if (Clock::now() < progress_time_) return;
     for (const auto& [id, job] : jobs_) {
-      for (const auto& [number, task] : job.tasks)
-        connection_->acknowledge_message(task.reply_subject, Acknowledgement::kInProgress);
+      for (const auto& [number, task] : job.tasks) {
+        // Another worker may be able to store the result.
+        if (task.result && job.error_count > kMaxQuietErrorCount) continue;
+        connection_.acknowledge_message(task.receipt.reply_subject, Acknowledgement::kInProgress);
+      }
     }
     progress_time_ = Clock::now() + kProgressInterval;
   }
 
   /// Returns whether `use_job` has run without an error. After one, the job is left alone until it is announced again,
   /// so that a job whose stream is gone delays no other.
-  static bool try_job_requests(Job& job, const std::function<void()>& use_job) try {
+  bool try_job_requests(Job& job, const std::function<void()>& use_job) const try {
     if (!job.is_available || Clock::now() > job.announcement_time + kSilenceTimeout) return false;
     use_job();
+    job.error_count = 0;
     return true;
-  } catch (const QueueError&) {
+  } catch (const QueueError& error) {
+    if (job.error_count++ == kMaxQuietErrorCount) log_job(job, fmt::format("{}; retrying", error.what()));
     return job.is_available = false;
+  }
+
+  void publish_result(Job& job, const Task& task) try {
+    ResultHeader header = task.header;
+    header.status = static_cast<int>(task.result.value().status);
+    store_job_message(connection_, job.announcement, kResultsName, header, task.result->text);
+    remove_job_message(connection_, task.receipt);
+  } catch (const QueueLimitError& error) {
+    job.limit_error = error.what();
+    job.limit_error_generation = job.announcement.generation;
+    throw;
   }
 
   void publish_results() {
     for (auto& [id, job] : jobs_) {
       std::erase_if(job.tasks, [this, &job = job](const auto& entry) {
-        const Task& task = entry.second;
-        return task.result && try_job_requests(job, [&] {
-                 store_job_message(
-                     *connection_, job.announcement, kResultsName,
-                     ResultHeader{task.header.index, task.header.attempt, static_cast<int>(task.result->status), name_},
-                     task.result->text);
-                 connection_->acknowledge_message(task.reply_subject, Acknowledgement::kDone);
-               });
+        return entry.second.result && try_job_requests(job, [&] { publish_result(job, entry.second); });
       });
     }
   }
@@ -202,21 +225,30 @@ class Worker {
     }
   }
 
-  /// Returns false if the job has no task to offer.
-  bool pull_task(Job& job) {
+  /// Returns whether it has started a task.
+  bool pull_task(Job& job) try {
     const JobAnnouncement& announcement = job.announcement;
-    if (!pool_.has_job(announcement.id)) {
-      const std::string data =
-          connection_->read_last_message(announcement.get_stream(), announcement.get_subject(kInputsName));
-      pool_.add_job(announcement.id, read_message_body(*connection_, announcement, data));
-    }
-    const std::optional<QueueMessage> message = connection_->pull_message(announcement.get_stream(), kTasksName);
-    const std::optional<TaskHeader> header = message ? parse_header<TaskHeader>(message->data) : std::nullopt;
+    if (!pool_.has_job(announcement.id)) pool_.add_job(announcement.id, read_job_inputs(connection_, announcement));
+    const std::optional<JobMessage> message = pull_job_message(connection_, announcement, kTasksName, kTaskWaitTime);
+    const std::optional<TaskHeader> header = message ? parse_header<TaskHeader>(message->header_line) : std::nullopt;
     if (!header) return false;
-    const int number =
-        pool_.start_task(announcement, *header, read_message_body(*connection_, announcement, message->data));
-    job.tasks[number] = {*header, message->reply_subject};
-    return true;
+    const int number = pool_.allocate_number();
+    Task& task = job.tasks[number];
+    task.header = {.index = header->index, .attempt = header->attempt, .worker = name_};
+    task.receipt = message->receipt;
+    if (message->delivery_count > kMaxInterruptionCount) {
+      task.header.is_abandoned = true;
+      task.result = {TaskStatus::kInterrupted, "each ended while it had the task"};
+    } else if (header->excluded_worker == name_) {
+      decline_task(task);
+    } else {
+      pool_.start_task(number, announcement, *header, message->body);
+    }
+    return !task.result;
+  } catch (const std::system_error& error) {
+    decline_tasks(job, describe_error(error));
+    job.refusal_end_time = Clock::now() + kResourceRefusalTime;
+    return false;
   }
 
   void finish_task(int number, TaskResult result) {
@@ -225,26 +257,45 @@ class Worker {
       if (task == job.tasks.end()) continue;
       job.used_time += Clock::now() - task->second.start_time;
       ++job.finished_count;
+      if (result.lacks_resources && job.refusal.empty()) {
+        refuse_job(job, result.text);
+        job.refusal_end_time = Clock::now() + kResourceRefusalTime;
+      }
       task->second.result = std::move(result);
       return;
     }
   }
 
-  void refuse_job(Job& job, const std::string& refusal) {
+  void refuse_job(Job& job, const std::string& refusal) const {
     constexpr std::size_t kMaxRefusalBytes = 1000;
     job.refusal = refusal.substr(0, kMaxRefusalBytes);
+    job.refusal_end_time = Clock::time_point::max();
     log_job(job, "refused: " + job.refusal);
-    return_tasks(job);
   }
 
-  void return_tasks(Job& job) {
+  /// Unlike a redelivery, this does not count against the task.
+  static void decline_task(Task& task) {
+    task.header.is_declined = true;
+    task.result = {TaskStatus::kInterrupted};
+  }
+
+  /// Refuses `job`, and kills its running tasks.
+  void decline_tasks(Job& job, const std::string& refusal) {
+    refuse_job(job, refusal);
     pool_.remove_job(job.announcement.id);
-    try {
-      for (const auto& [number, task] : std::exchange(job.tasks, {}))
-        connection_->acknowledge_message(task.reply_subject, Acknowledgement::kReturned);
-    } catch (const QueueError&) {
-      // The server delivers them again after kRedeliveryTime.
+    for (auto& [number, task] : job.tasks) {
+      if (!task.result) decline_task(task);
     }
+  }
+
+  void return_tasks() try {
+    for (const auto& [id, job] : jobs_) {
+      pool_.remove_job(id);
+      for (const auto& [number, task] : job.tasks)
+        connection_.acknowledge_message(task.receipt.reply_subject, Acknowledgement::kReturned);
+    }
+  } catch (const QueueError&) {
+    // The server delivers them again after kRedeliveryTime.
   }
 
   const WorkerOptions& options_;
@@ -252,7 +303,7 @@ class Worker {
   std::string program_;
   RunnerPool pool_;
   OutageReporter outages_;
-  std::optional<QueueConnection> connection_;
+  QueueConnection connection_;
   /// By id.
   std::map<std::string, Job> jobs_;
   /// Job::used_time of the job that got the latest task.

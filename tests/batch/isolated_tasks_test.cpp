@@ -31,9 +31,9 @@ TEST(IsolatedTasks, ReportCrashesAndHangsThatRepeat) {
   };
   tasks.on_result = [&](int index, const TaskResult& result) { results[index] = result; };
   run_isolated_tasks(tasks);
-  const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000));
-  EXPECT_THAT(results, ElementsAre(FieldsAre(kTimedOut, HasSubstr("2 s")), FieldsAre(kCrashed, "Aborted"),
-                                   FieldsAre(kCrashed, HasSubstr("injected error")), is_complete, is_complete));
+  const auto is_complete = FieldsAre(kCompleted, testing::SizeIs(200'000), false);
+  EXPECT_THAT(results, ElementsAre(FieldsAre(kTimedOut, HasSubstr("2 s"), false), FieldsAre(kCrashed, "Aborted", false),
+                                   FieldsAre(kCrashed, HasSubstr("injected error"), false), is_complete, is_complete));
 }
 
 TEST(IsolatedTasks, RepeatATaskWhoseProcessIsKilledOrStoppedOrCrashesOnce) {
@@ -52,8 +52,23 @@ TEST(IsolatedTasks, RepeatATaskWhoseProcessIsKilledOrStoppedOrCrashesOnce) {
   tasks.on_result = [&](int index, const TaskResult& result) { results.emplace(index, result); };
   run_isolated_tasks(tasks);
   using testing::Pair;
-  EXPECT_THAT(results, ElementsAre(Pair(0, FieldsAre(kCompleted, "4")), Pair(1, FieldsAre(kCompleted, "2")),
-                                   Pair(2, FieldsAre(kCompleted, "2")), Pair(3, FieldsAre(kInterrupted, "Killed"))));
+  EXPECT_THAT(
+      results,
+      ElementsAre(Pair(0, FieldsAre(kCompleted, "4", false)), Pair(1, FieldsAre(kCompleted, "2", false)),
+                  Pair(2, FieldsAre(kCompleted, "2", false)), Pair(3, FieldsAre(kInterrupted, "Killed", false))));
+}
+
+TEST(IsolatedTasks, TakeALackOfResourcesForAnInterruption) {
+  std::vector<TaskResult> results(2);
+  IsolatedTasks tasks{.task_count = 2, .timeout_s = 60};
+  tasks.run_task = [](int index, TaskContext&) -> std::string {
+    if (index == 0) throw std::bad_alloc();
+    throw std::system_error(EMFILE, std::generic_category(), "open");
+  };
+  tasks.on_result = [&](int index, const TaskResult& result) { results[index] = result; };
+  run_isolated_tasks(tasks);
+  EXPECT_THAT(results, ElementsAre(FieldsAre(kInterrupted, HasSubstr("bad_alloc"), true),
+                                   FieldsAre(kInterrupted, HasSubstr("Too many open files"), true)));
 }
 
 TEST(ForkedTasks, ContinueFromTheStateOfTheirParentAndFailAlone) {

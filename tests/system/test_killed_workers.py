@@ -64,3 +64,18 @@ def test_signals_to_workers_change_no_result(arguments, depth, signal_number, ex
     assert signalled_ids
     run_peerex(*arguments, "--jobs", 2, "--output", "whole", expected_status=expected_status)
     assert read_results("signalled") == read_results("whole")
+
+
+def test_resume_repeats_the_crashes_that_a_campaign_does_not_list():
+    arguments = ("campaign", "--runs", 3, "--max-failures", 1, "--set", "plant.unit_count=1", "--jobs", 2,
+                 "--set", "duration_ms=5000")
+    with start_peerex(*arguments, "--output", "crashed") as process:
+        while process.poll() is None:
+            for process_id in list_descendants(process.pid, 1):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process_id, signal.SIGSEGV)
+            time.sleep(0.002)
+    assert read_results("crashed")[0]["failure_counts"]["crash"] > 1
+    run_peerex(*arguments, "--output", "crashed", "--resume")
+    run_peerex(*arguments, "--output", "whole")
+    assert read_results("crashed") == read_results("whole")
