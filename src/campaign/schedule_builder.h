@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "campaign/schedule.h"
+#include "core/portable_math.h"
 #include "core/random.h"
 
 // What the parts of the schedule generator share. Each draw is a statement of its own or an element of a braced list,
@@ -32,7 +33,7 @@ class ScheduleRandom : public Random {
 
   /// Log-uniform, rounded to an integer.
   double draw_magnitude(double minimum, double maximum) {
-    return std::round(minimum * std::pow(maximum / minimum, draw_real()));
+    return std::round(minimum * compute_power(maximum / minimum, draw_real()));
   }
 
   /// Log-uniform, in whole microseconds.

@@ -3,31 +3,13 @@
 #include <algorithm>
 #include <numbers>
 
+#include "core/portable_math.h"
+
 namespace peerex {
 namespace {
 
 /// Bounds a self-excited exciter that does not saturate.
 constexpr double kMaxExciterVoltagePu = 100;
-
-// The C library's logarithm and exponential depend on the CPU, and the history's digest must not. Both of these are
-// within 1e-15 of the true value.
-
-double compute_logarithm(double value) {
-  int exponent = 0;
-  const double mantissa = std::frexp(value, &exponent) * std::numbers::sqrt2;
-  const double ratio = (mantissa - 1) / (mantissa + 1);
-  double sum = 0;
-  for (int order = 19; order > 0; order -= 2) sum = sum * ratio * ratio + 1.0 / order;
-  return 2 * ratio * sum + (exponent - 0.5) * std::numbers::ln2;
-}
-
-double compute_exponential(double value) {
-  const double exponent = std::round(std::clamp(value, -700.0, 700.0) / std::numbers::ln2);
-  const double remainder = std::clamp(value - exponent * std::numbers::ln2, -1.0, 1.0);
-  double sum = 1;
-  for (int order = 13; order > 0; --order) sum = 1 + sum * remainder * (1.0 / order);
-  return std::ldexp(sum, static_cast<int>(exponent));
-}
 
 }  // namespace
 

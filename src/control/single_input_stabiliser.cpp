@@ -43,7 +43,7 @@ SingleInputStabiliser::SingleInputStabiliser(const IeeestConfig& config, double 
 SingleInputStabiliser::SingleInputStabiliser(const Stab2aConfig& config, double cycle_s)
     : input_(&Measurement::active_power_pu),
       stages_(3, FirstOrderFilter::make_washout(config.t2, cycle_s)),
-      gain_(-std::pow(config.k2, 3) * config.k5 * config.k5 * (config.t3 > 0 ? 1 : config.k3 + config.k4)),
+      gain_(-config.k2 * config.k2 * config.k2 * config.k5 * config.k5 * (config.t3 > 0 ? 1 : config.k3 + config.k4)),
       min_output_pu_(-config.hlim),
       max_output_pu_(config.hlim) {
   stages_.emplace_back(config.k4 * config.t3, config.t3, cycle_s, config.k3 + config.k4);

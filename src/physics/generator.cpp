@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/portable_math.h"
+
 namespace peerex {
 namespace {
 
@@ -53,7 +55,7 @@ Generator::Generator(const UnitConfig& unit, double frequency_hz, Phasor voltage
               .direct_damper_flux = steady.field_flux_pu - (config_.xd_p - config_.xl) * steady.direct_current_pu,
               .quadrature_damper_flux = steady.quadrature_flux_pu,
               .speed_deviation = state_.speed_deviation,
-              .angle_turns = std::arg(steady.rotor * voltage_pu) / kRadiansPerTurn};
+              .angle_turns = compute_argument(steady.rotor * voltage_pu) / kRadiansPerTurn};
     if (config_.has_round_rotor()) {
       state_.quadrature_flux =
           steady.quadrature_flux_pu - (config_.xq_p - config_.xd_pp) * steady.quadrature_current_pu;
@@ -238,7 +240,7 @@ void Generator::close_breaker(const BusState& bus) {
   state_ = {.field_flux = state_.field_flux * speed_pu,
             .direct_damper_flux = state_.direct_damper_flux * speed_pu,
             .speed_deviation = bus.speed_deviation_pu,
-            .angle_turns = std::arg(bus.voltage_pu) / kRadiansPerTurn};
+            .angle_turns = compute_argument(bus.voltage_pu) / kRadiansPerTurn};
   turbine_.unload(bus.speed_deviation_pu);
   update_sources({this, 1});
 }

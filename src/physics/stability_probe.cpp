@@ -12,6 +12,7 @@
 #include "control/dispatch.h"
 #include "control/regulator.h"
 #include "core/error.h"
+#include "core/portable_math.h"
 #include "core/random.h"
 #include "core/shared_memory.h"
 #include "physics/ideal_coordinator.h"
@@ -222,7 +223,7 @@ bool is_damped(std::span<const Response> largest) {
   int reversal_count = 0;
   for (const Response& response : last) reversal_count += response.reversal_count;
   return std::ranges::max(last, {}, &Response::amplitude).amplitude <=
-         std::pow(kMaxRemainingRatio, reversal_count / kReversalCount) *
+         compute_power(kMaxRemainingRatio, reversal_count / kReversalCount) *
              std::ranges::max(previous, {}, &Response::amplitude).amplitude;
 }
 

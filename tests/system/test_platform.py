@@ -1,6 +1,7 @@
 """What the program inherits from its host, and what it must ask of the kernel."""
 
 import bisect
+import json
 import os
 import platform
 import re
@@ -178,3 +179,13 @@ def test_realtime_gives_no_verdict_if_a_thread_of_its_monitor_is_refused():
     for limit in limits[index - 4:index]:
         result = run_with_process_limit("realtime", limit)
         assert "Raise the" not in result.stderr or (result.returncode == 3 and "Digest" not in result.stdout)
+
+
+def test_results_do_not_depend_on_the_features_of_the_cpu(monkeypatch):
+    """The tunable makes the C library use its functions for CPUs without FMA. Its atan2 differs for these seeds."""
+    arguments = ("sweep", write_scenario("duration_ms = 60"), "--vary", "seed=23,91,149", "--jobs", 2, "--output")
+    run_peerex(*arguments, "native")
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-FMA4,-AVX2")
+    run_peerex(*arguments, "baseline")
+    native, baseline = (json.loads(Path(name, "sweep.json").read_text())["points"] for name in ("native", "baseline"))
+    assert native == baseline

@@ -4,6 +4,7 @@
 #include "checker/deadline/fault_delays.h"
 #include "checker/limits.h"
 #include "checker/promises.h"
+#include "core/portable_math.h"
 
 namespace peerex {
 namespace {
@@ -26,7 +27,7 @@ class LossRateTest {
   bool add_loss(Cycle cycle, double probability) {
     if (probability == 0 || probability == 1) return probability == 1;
     const Cycle gap_cycles = std::max<Cycle>(cycle - std::exchange(last_loss_cycle_, cycle), 1);
-    score_ = std::max(score_ - std::log(static_cast<double>(gap_cycles) * probability) - kDrift, 0.0);
+    score_ = std::max(score_ - compute_logarithm(static_cast<double>(gap_cycles) * probability) - kDrift, 0.0);
     return score_ <= kMaxScore;
   }
 

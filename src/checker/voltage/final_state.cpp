@@ -60,7 +60,8 @@ std::string describe_steady_error(const UnitConfig& unit, const Measurement& equ
   } else if (setpoint.mode == ControlMode::kFieldCurrent) {
     quantity = {"field current", equilibrium.field_current_pu, setpoint.value_pu, kFieldCurrentBandPu};
   } else if (setpoint.mode == ControlMode::kPowerFactor && equilibrium.is_breaker_closed()) {
-    quantity.setpoint_pu = std::abs(equilibrium.active_power_pu) * std::tan(std::acos(setpoint.value_pu));
+    quantity.setpoint_pu = std::abs(equilibrium.active_power_pu) *
+                           std::sqrt(1 - setpoint.value_pu * setpoint.value_pu) / setpoint.value_pu;
   } else if (setpoint.mode != ControlMode::kReactivePower || !equilibrium.is_breaker_closed()) {
     return {};
   }

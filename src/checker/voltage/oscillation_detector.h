@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "core/portable_math.h"
 #include "core/time.h"
 
 namespace peerex {
@@ -45,7 +46,8 @@ class OscillationDetector {
     if (swing_count_ < 3 || time_ns - turn_ns_ > kMaxSwingNs) return std::nullopt;
     const std::size_t period_count = swing_count_ < 5 ? 1 : 2;
     const double earlier_swing = swings_[swings_.size() - 1 - 2 * period_count];
-    if (swings_.back() < std::pow(kMaxRemainingRatio, period_count) * earlier_swing) return std::nullopt;
+    if (swings_.back() < compute_power(kMaxRemainingRatio, static_cast<double>(period_count)) * earlier_swing)
+      return std::nullopt;
     return swings_.back();
   }
 

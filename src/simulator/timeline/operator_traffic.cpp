@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/regulator.h"
+#include "core/portable_math.h"
 
 namespace peerex {
 
@@ -10,7 +11,7 @@ OperatorTraffic::OperatorTraffic(const Scenario& scenario)
     : scenario_(scenario), random_(derive_seed(scenario.seed, "operators")) {
   double total_weight = 0;
   for (std::size_t rank = 1; rank <= scenario.operators.units.size(); ++rank) {
-    total_weight += std::pow(static_cast<double>(rank), -scenario.operators.zipf_exponent);
+    total_weight += compute_power(static_cast<double>(rank), -scenario.operators.zipf_exponent);
     cumulative_weights_.push_back(total_weight);
   }
   for (const UnitConfig& unit : scenario.plant.units) setpoints_.push_back({.value_pu = unit.generator.setpoint_pu});
@@ -97,7 +98,7 @@ void OperatorTraffic::finish_foreign_requests(TimeNs time_ns) {
 }
 
 void OperatorTraffic::draw_next_time() {
-  const double interval_ms = -1e3 * std::log(1 - random_.draw_real()) / scenario_.operators.rate_per_s;
+  const double interval_ms = -1e3 * compute_logarithm(1 - random_.draw_real()) / scenario_.operators.rate_per_s;
   // A rate of 0 gives infinity or NaN.
   next_time_ns_ = interval_ms < to_ms(kNever) ? next_time_ns_ + from_ms(interval_ms) : kNever;
 }
