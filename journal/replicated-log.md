@@ -16,7 +16,7 @@ station's state is a checkpoint plus its input log.
 | **The register hands out epochs; a log for each station takes them as ballots** | Chosen. The log needs no election, and no timer for safety |
 
 A replica adopts any higher promise and any greater log, from any host, in one step and one record. So entries need no epoch of their own,
-and catch-up, election and repair are the same merge. The price is that a log must fit one message, 64 MiB, between two checkpoints.
+and catch-up, election and repair are the same merge. A large log [arrives in parts](bugs/large-log-blocks-returning-host.md), which the replica collects in memory before that step.
 
 Each host truncates only behind a checkpoint that it has itself, and joins a truncated log only once it has one. My first draft truncated when
 a majority had the checkpoint. That needs a count of holders, which an emptied disk silently makes wrong.

@@ -20,6 +20,8 @@ std::uint64_t compute_prefix_checksum(const LogSuffix& suffix, std::uint64_t cou
   return checksum;
 }
 
+std::uint64_t get_end_index(const LogSuffix& suffix) { return suffix.first_index + suffix.entries.size(); }
+
 [[noreturn]] void throw_lost_branch_error() {
   throw InputError(
       "the other hosts have continued without committed inputs that this host's log has, as after `peerex "
@@ -71,6 +73,40 @@ LogPoint ReplicatedLog::append_entries(std::vector<std::string> entries, TimeNs 
 }
 
 void ReplicatedLog::receive_message(HostId sender, const LogMessage& message, TimeNs now_ns) {
+  if (message.header.position <= header_.position) {
+    transfers_.erase(sender);
+  } else if (message.suffix &&
+             (transfers_.contains(sender) || get_end_index(*message.suffix) < message.header.position.end.index)) {
+    LogMessage whole_message = message;
+    whole_message.suffix = collect_part(sender, message);
+    return process_message(sender, whole_message, now_ns);
+  }
+  process_message(sender, message, now_ns);
+}
+
+std::optional<LogSuffix> ReplicatedLog::collect_part(HostId sender, const LogMessage& message) {
+  const LogSuffix& part = *message.suffix;
+  const LogPosition& position = message.header.position;
+  const bool is_last = get_end_index(part) == position.end.index;
+  const auto entry = transfers_.find(sender);
+  const bool is_same_log = entry != transfers_.end() && entry->second.position.incarnation == message.sender &&
+                           entry->second.position.epoch == position.epoch;
+  if (is_same_log && entry->second.position.end_index == part.first_index) {
+    std::ranges::copy(part.entries, std::back_inserter(entry->second.suffix.entries));
+    if (is_last) return std::move(transfers_.extract(entry).mapped().suffix);
+  } else if (is_last) {
+    return part;
+  } else {
+    const bool is_repeated = is_same_log && part.first_index < entry->second.position.end_index;
+    if (is_repeated || !can_merge_from(part.first_index, message)) return std::nullopt;
+    transfers_[sender].suffix = part;
+  }
+  transfers_[sender].position = {message.sender, position.epoch, get_end_index(part)};
+  next_pull_ns_ = 0;
+  return std::nullopt;
+}
+
+void ReplicatedLog::process_message(HostId sender, const LogMessage& message, TimeNs now_ns) {
   const LogHeader& other = message.header;
   if (other.position > header_.position) reject_other_branch(message);
   if (other.promised_epoch > header_.promised_epoch) {
@@ -85,7 +121,7 @@ void ReplicatedLog::receive_message(HostId sender, const LogMessage& message, Ti
   // Holding a log from below the promised epoch is safe: it is no vote for that log.
   if (message.suffix && other.position > header_.position) merge_suffix(message);
   if (other.position.epoch == header_.position.epoch) raise_commit(std::min(other.commit, header_.position.end));
-  if (message.is_request) send_reply(sender, message);
+  if (message.is_request) send_reply(sender, message, now_ns);
 
   if (other.position > header_.position) {
     if (message.first_index > count_common_entries(header_, other.position)) needed_index_ = message.first_index;
@@ -160,11 +196,11 @@ std::uint64_t ReplicatedLog::get_checksum(std::uint64_t index) const {
   return index == first_index_ ? first_checksum_ : entries_[index - first_index_ - 1].checksum;
 }
 
-LogSuffix ReplicatedLog::copy_suffix(std::uint64_t first_index) const {
+LogSuffix ReplicatedLog::copy_suffix(std::uint64_t first_index, std::size_t max_size) const {
   first_index = std::clamp(first_index, first_index_, header_.position.end.index);
   LogSuffix suffix{first_index, get_checksum(first_index)};
-  for (std::size_t offset = first_index - first_index_; offset < entries_.size(); ++offset)
-    suffix.entries.push_back(entries_[offset].content);
+  for (std::size_t offset = first_index - first_index_, size = 0; offset < entries_.size() && size < max_size; ++offset)
+    size += suffix.entries.emplace_back(entries_[offset].content).size() + sizeof(std::uint64_t);
   return suffix;
 }
 
@@ -190,12 +226,17 @@ void ReplicatedLog::reject_other_branch(const LogMessage& message) const {
     throw_lost_branch_error();
 }
 
+bool ReplicatedLog::can_merge_from(std::uint64_t first_index, const LogMessage& message) const {
+  const std::uint64_t common_count = count_common_entries(header_, message.header.position);
+  // A sender that still has the common entries sends them on request, and they prove that the logs agree.
+  return first_index <= common_count || (first_index <= checkpoint_index_ && message.first_index > common_count);
+}
+
 void ReplicatedLog::merge_suffix(const LogMessage& message) {
   const LogSuffix& suffix = *message.suffix;
   std::uint64_t common_count = count_common_entries(header_, message.header.position);
+  if (!can_merge_from(suffix.first_index, message)) return;
   if (suffix.first_index > common_count) {
-    // A sender that still has the common entries sends them on request, and they prove that the logs agree.
-    if (suffix.first_index > checkpoint_index_ || message.first_index <= common_count) return;
     entries_.clear();
     common_count = header_.commit.index = first_index_ = suffix.first_index;
     first_checksum_ = suffix.checksum;
@@ -210,6 +251,7 @@ void ReplicatedLog::merge_suffix(const LogMessage& message) {
   changed_index_ = std::min(changed_index_, common_count);
   has_change_ = true;
   needed_index_ = 0;
+  transfers_.clear();
 }
 
 void ReplicatedLog::add_branch_indices(const BranchIndices& indices) {
@@ -284,18 +326,33 @@ void ReplicatedLog::advance_epoch() {
 
 void ReplicatedLog::broadcast_entries() {
   LogMessage message = make_message();
-  message.suffix = copy_suffix(std::exchange(sent_position_, header_.position).end.index);
+  message.suffix = copy_suffix(std::exchange(sent_position_, header_.position).end.index, options_.max_suffix_size);
   options_.send_message(get_peers(), message);
 }
 
-void ReplicatedLog::send_reply(HostId receiver, const LogMessage& request) {
+void ReplicatedLog::send_reply(HostId receiver, const LogMessage& request, TimeNs now_ns) {
   LogMessage reply = make_message();
   reply.requester = request.requester;
   reply.poll_number = request.poll_number;
-  const std::uint64_t common_count = count_common_entries(request.header, header_.position);
-  if (header_.position > request.header.position && first_index_ <= std::max(common_count, request.checkpoint_index))
-    reply.suffix = copy_suffix(common_count);
+  if (header_.position > request.header.position) reply.suffix = select_suffix(receiver, request, now_ns);
   options_.send_message(HostSet().set(receiver), reply);
+}
+
+std::optional<LogSuffix> ReplicatedLog::select_suffix(HostId receiver, const LogMessage& request, TimeNs now_ns) {
+  TransferPosition position{options_.incarnation, header_.position.epoch,
+                            count_common_entries(request.header, header_.position)};
+  if (const auto transfer = request.transfers.find(options_.self);
+      transfer != request.transfers.end() && transfer->second.incarnation == position.incarnation &&
+      transfer->second.epoch == position.epoch)
+    position.end_index = transfer->second.end_index;
+  if (first_index_ > std::max(position.end_index, request.checkpoint_index)) return std::nullopt;
+  // On a slow link, the retries of a request would queue copies of its part ahead of the next one.
+  SentPart& sent = sent_parts_[receiver];
+  if (sent.position == position && sent.requester == request.sender && now_ns < sent.time_ns + options_.part_timeout_ns)
+    return std::nullopt;
+  LogSuffix suffix = copy_suffix(position.end_index, options_.max_suffix_size);
+  if (get_end_index(suffix) < header_.position.end.index) sent = {position, request.sender, now_ns};
+  return suffix;
 }
 
 void ReplicatedLog::send_request(const HostSet& receivers) {
@@ -304,6 +361,7 @@ void ReplicatedLog::send_request(const HostSet& receivers) {
   request.is_request = true;
   request.requester = options_.incarnation;
   request.poll_number = poll_number_;
+  for (const auto& [host, transfer] : transfers_) request.transfers[host] = transfer.position;
   options_.send_message(receivers, request);
 }
 

@@ -52,6 +52,15 @@ struct LogRecord {
   BranchIndices branch_indices{};
 };
 
+/// How far a replica has received another one's log, whose entries only grow within an incarnation and an epoch.
+struct TransferPosition {
+  HostIncarnation incarnation = 0;
+  Epoch epoch = 0;
+  std::uint64_t end_index = 0;
+
+  bool operator==(const TransferPosition&) const = default;
+};
+
 struct LogMessage {
   HostIncarnation sender = 0;
   LogHeader header;
@@ -65,8 +74,11 @@ struct LogMessage {
   /// As in AgreementMessage. Both are 0 in a message that is neither a request nor a reply.
   HostIncarnation requester = 0;
   std::uint64_t poll_number = 0;
+  /// It is only a part if it ends before header.position. The receiver then requests the rest.
   std::optional<LogSuffix> suffix;
   BranchIndices branch_indices{};
+  /// In a request: by host, the parts of its log that the sender has.
+  std::map<HostId, TransferPosition> transfers{};
 };
 
 struct LogOptions {
@@ -80,6 +92,10 @@ struct LogOptions {
   std::function<void(const HostSet& receivers, const LogMessage&)> send_message;
   /// Returns whether a client can have been told of the entry's effect. May be null.
   std::function<bool(std::string_view entry)> has_client_input{};
+  /// A message has no further entry once it has this many bytes of them.
+  std::size_t max_suffix_size = 256 << 10;
+  /// A host that has been sent a part of the log gets the same part again only after this long.
+  TimeNs part_timeout_ns = kSecond;
 };
 
 /// One host's replica of a station's log: Multi-Paxos whose ballots are epochs that the caller hands out, each to one
@@ -161,12 +177,30 @@ class ReplicatedLog {
     std::uint64_t poll_number = 0;
   };
 
+  /// The parts of another replica's log. They stay in memory until they are complete, because a part of a later
+  /// epoch's log can lack committed entries.
+  struct IncomingTransfer {
+    TransferPosition position;
+    LogSuffix suffix;
+  };
+
+  struct SentPart {
+    TransferPosition position;
+    HostIncarnation requester = 0;
+    TimeNs time_ns = 0;
+  };
+
+  void process_message(HostId sender, const LogMessage& message, TimeNs now_ns);
+  /// Adds the message's suffix to the sender's transfer. Returns the whole suffix once it has all parts.
+  [[nodiscard]] std::optional<LogSuffix> collect_part(HostId sender, const LogMessage& message);
   [[nodiscard]] std::uint64_t get_checksum(std::uint64_t index) const;
-  [[nodiscard]] LogSuffix copy_suffix(std::uint64_t first_index) const;
+  [[nodiscard]] LogSuffix copy_suffix(std::uint64_t first_index, std::size_t max_size = SIZE_MAX) const;
   void push_entry(std::string content);
   /// Requires that the sender's log is greater. Throws InputError if it has branched off before this one's last
   /// confirmed entry, unless its suffix shows that it has that entry too.
   void reject_other_branch(const LogMessage& message) const;
+  /// Returns whether this replica can adopt the sender's greater log from a suffix that starts at `first_index`.
+  [[nodiscard]] bool can_merge_from(std::uint64_t first_index, const LogMessage& message) const;
   void merge_suffix(const LogMessage& message);
   void add_branch_indices(const BranchIndices& indices);
   void raise_commit(LogPoint point);
@@ -175,7 +209,9 @@ class ReplicatedLog {
   void advance_epoch();
   /// Sends the entries that have not been sent yet, and the commit, to all hosts.
   void broadcast_entries();
-  void send_reply(HostId receiver, const LogMessage& request);
+  void send_reply(HostId receiver, const LogMessage& request, TimeNs now_ns);
+  /// Returns the next entries that the sender of `request` can use, if any.
+  [[nodiscard]] std::optional<LogSuffix> select_suffix(HostId receiver, const LogMessage& request, TimeNs now_ns);
   void send_request(const HostSet& receivers);
   [[nodiscard]] LogMessage make_message() const;
   [[nodiscard]] HostSet get_peers() const { return options_.quorum.get_members().reset(options_.self); }
@@ -191,6 +227,8 @@ class ReplicatedLog {
   BranchIndices branch_indices_;
   std::uint64_t checkpoint_index_ = 0;
   std::uint64_t needed_index_ = 0;
+  std::map<HostId, IncomingTransfer> transfers_;
+  std::map<HostId, SentPart> sent_parts_;
 
   /// What the next record must have: a header, the entries from an index on, or everything.
   bool has_change_ = true;

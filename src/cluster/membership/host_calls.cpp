@@ -15,6 +15,8 @@ namespace {
 
 constexpr TimeNs kPollTimeoutNs = 10 * kMillisecond;
 constexpr std::size_t kChunkSize = 1 << 20;
+/// A reply with one chunk has one part.
+constexpr std::size_t kPartSize = kChunkSize + 1024;
 
 /// Returns nullopt if the peer has failed, or its disk has hung.
 std::optional<ByteView> wait_for_message(HostNetwork& network, const AcceptedConnection& peer,
@@ -27,6 +29,16 @@ std::optional<ByteView> wait_for_message(HostNetwork& network, const AcceptedCon
   return std::nullopt;
 }
 
+/// Sends `reply` in parts, of which only the last is shorter than kPartSize. The caller asks for each further one.
+bool send_reply(HostNetwork& network, const AcceptedConnection& client, ByteView reply, const std::stop_token& stop) {
+  for (; reply.size() >= kPartSize; reply = reply.subspan(kPartSize)) {
+    client.connection->send_message(reply.first(kPartSize));
+    if (!wait_for_message(network, client, stop)) return false;
+  }
+  client.connection->send_message(reply);
+  return true;
+}
+
 }  // namespace
 
 void serve_calls(HostNetwork& network, HostProtocol protocol, const CallHandler& handle_call,
@@ -36,7 +48,7 @@ void serve_calls(HostNetwork& network, HostProtocol protocol, const CallHandler&
     while (const std::optional<ByteView> request = wait_for_message(network, client, stop)) {
       const StateBytes reply = handle_call(*request, file);
       if (reply.empty()) return;
-      client.connection->send_message(reply);
+      if (!send_reply(network, client, reply, stop)) return;
     }
   };
   std::list<std::future<void>> tasks;
@@ -54,8 +66,13 @@ HostCaller::HostCaller(HostNetwork& network, HostId host, HostProtocol protocol,
 
 std::optional<ByteView> HostCaller::call_host(ByteView request) {
   if (!server_.connection) return std::nullopt;
-  server_.connection->send_message(request);
-  return wait_for_message(network_, server_, stop_);
+  for (reply_.clear();; request = {}) {
+    server_.connection->send_message(request);
+    const std::optional<ByteView> part = wait_for_message(network_, server_, stop_);
+    if (!part) return std::nullopt;
+    reply_.insert(reply_.end(), part->begin(), part->end());
+    if (part->size() < kPartSize) return reply_;
+  }
 }
 
 StateBytes read_chunk(const FileDescriptor& file, std::uint64_t offset) {

@@ -9,8 +9,8 @@
 
 namespace peerex {
 
-/// Returns the reply. If it throws or the reply is empty, the connection is closed instead. `file` starts closed, and
-/// belongs to the connection.
+/// Returns the reply, of any size. If it throws or the reply is empty, the connection is closed instead. `file` starts
+/// closed, and belongs to the connection.
 using CallHandler = std::function<StateBytes(ByteView request, FileDescriptor& file)>;
 
 /// Answers the calls of `protocol` until `stop`, with a thread for each caller.
@@ -30,6 +30,7 @@ class HostCaller {
   HostNetwork& network_;
   AcceptedConnection server_;
   std::stop_token stop_;
+  StateBytes reply_;
 };
 
 /// Returns the next chunk of `file` for a reply; it is empty at the file's end. Throws std::system_error.

@@ -12,6 +12,8 @@ namespace {
 constexpr HostStreamId kStream = make_stream_id(HostProtocol::kRunningPlant);
 constexpr TimeNs kReportIntervalNs = 20 * kMillisecond;
 constexpr std::size_t kMaxQueuedRequestCount = 8192;
+/// The taken requests form one entry of the log, which must fit a message.
+constexpr std::size_t kMaxTakenSize = 1 << 20;
 
 struct NumberedReport {
   std::uint64_t number = 0;
@@ -110,9 +112,11 @@ std::vector<LoggedRequest> HostMonitor::take_requests(Epoch epoch, const std::st
   std::vector<LoggedRequest> requests;
   std::unique_lock lock(mutex_);
   request_arrival_.wait(lock, stop, [&] { return std::ranges::count(requests_, epoch, &ForwardedRequest::epoch) > 0; });
+  std::size_t size = 0;
   std::erase_if(requests_, [&](const ForwardedRequest& forwarded) {
-    if (forwarded.epoch == epoch) requests.push_back(forwarded.request);
-    return forwarded.epoch <= epoch;
+    if (forwarded.epoch != epoch || size >= kMaxTakenSize) return forwarded.epoch < epoch;
+    size += requests.emplace_back(forwarded.request).packet.size();
+    return true;
   });
   return requests;
 }

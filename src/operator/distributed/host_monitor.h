@@ -96,7 +96,8 @@ class HostMonitor {
   [[nodiscard]] std::optional<TimeNs> convert_time_ns(HostId host, TimeNs time_ns) const;
   /// The request is lost if `executor`, which may be this host, has failed.
   void forward_request(HostId executor, const ForwardedRequest& request);
-  /// Removes the received requests up to `epoch`, and returns those of `epoch`, once there is one or after `stop`.
+  /// Removes and returns the oldest received requests of `epoch`, about 1 MiB at most, once there is one or after
+  /// `stop`. Drops those of earlier epochs.
   [[nodiscard]] std::vector<LoggedRequest> take_requests(Epoch epoch, const std::stop_token& stop);
 
  private:

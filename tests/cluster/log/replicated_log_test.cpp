@@ -29,13 +29,15 @@ struct ModelHost {
 
 class ModelCluster {
  public:
-  ModelCluster(std::uint64_t seed, std::size_t host_count, TimeNs catch_up_timeout_ns, bool tolerates_loss = true)
+  ModelCluster(std::uint64_t seed, std::size_t host_count, TimeNs catch_up_timeout_ns, bool tolerates_loss = true,
+               std::size_t max_suffix_size = LogOptions().max_suffix_size)
       : random(mix_bits(seed)),
         network(seed),
         hosts(host_count),
         inputs_cut(host_count),
         catch_up_timeout_ns_(catch_up_timeout_ns),
-        tolerates_loss_(tolerates_loss) {
+        tolerates_loss_(tolerates_loss),
+        max_suffix_size_(max_suffix_size) {
     for (std::size_t host = 0; host < host_count; ++host) boot_host(host, true);
   }
 
@@ -47,6 +49,10 @@ class ModelCluster {
     model.known = {model.checkpoint_index};
     const auto send_message = [this, host](const HostSet& receivers, const LogMessage& message) {
       ++message_count;
+      std::size_t size = 0;
+      for (const std::string& entry : message.suffix.value_or(LogSuffix()).entries) size += entry.size();
+      max_message_size = std::max(max_message_size, size);
+      sent_byte_count += size * receivers.count();
       for (std::size_t receiver = 0; receiver < hosts.size(); ++receiver) {
         if (receivers[receiver]) network.send_message(host, receiver, message, now_ns_);
       }
@@ -57,7 +63,10 @@ class ModelCluster {
                                  random.draw_bits() | 1,
                                  {deadline_ns, deadline_ns, tolerates_loss_},
                                  is_founder,
-                                 send_message},
+                                 send_message,
+                                 nullptr,
+                                 max_suffix_size_,
+                                 200 * kMillisecond},
                       model.disk);
   }
 
@@ -106,6 +115,9 @@ class ModelCluster {
   double checkpoint_ratio = 0;
   int message_count = 0;
   int fetch_count = 0;
+  /// Of the entries in messages.
+  std::size_t max_message_size = 0;
+  std::size_t sent_byte_count = 0;
 
  private:
   static void write_record(ModelHost& host) {
@@ -158,6 +170,7 @@ class ModelCluster {
 
   TimeNs catch_up_timeout_ns_;
   bool tolerates_loss_;
+  std::size_t max_suffix_size_;
   TimeNs now_ns_ = 0;
   Epoch epoch_ = 0;
 };
@@ -183,14 +196,14 @@ void apply_random_fault(ModelCluster& cluster, bool reboots_machines) {
     reboots_machines ? cluster.reboot_host(other) : cluster.boot_host(other);
 }
 
-TEST(ReplicatedLog, RandomFaultsLoseNoCommittedEntry) {
+void run_random_faults(std::size_t max_suffix_size) {
   constexpr int kSeedCount = 1500;
   std::size_t entry_count = 0;
   int fetch_count = 0;
-  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < kSeedCount && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     const bool reboots_machines = seed % 2 == 1;
-    ModelCluster cluster(seed, 3 + seed % 3, 200 * kMillisecond);
+    ModelCluster cluster(seed, 3 + seed % 3, 200 * kMillisecond, true, max_suffix_size);
     cluster.network.set_faults(cluster.random.draw_real(0, 0.2), 300 * kMillisecond);
     cluster.checkpoint_ratio = 0.002;
     cluster.start_epoch(0);
@@ -220,6 +233,10 @@ TEST(ReplicatedLog, RandomFaultsLoseNoCommittedEntry) {
   EXPECT_GT(fetch_count, kSeedCount / 10);
 }
 
+TEST(ReplicatedLog, RandomFaultsLoseNoCommittedEntry) { run_random_faults(LogOptions().max_suffix_size); }
+
+TEST(ReplicatedLog, RandomFaultsLoseNoCommittedEntryIfAMessageHasAtMostThree) { run_random_faults(50); }
+
 ModelCluster& commit_some_entries(ModelCluster& cluster) {
   cluster.start_epoch(0);
   cluster.run_for(100 * kMillisecond, 0.5);
@@ -232,6 +249,27 @@ TEST(ReplicatedLog, IdleLogSendsNothing) {
   const int message_count = commit_some_entries(cluster).message_count;
   cluster.run_for(kSecond, 0);
   EXPECT_EQ(cluster.message_count, message_count);
+}
+
+TEST(ReplicatedLog, ReturningHostGetsALargeLogInPartsAndTakesItOver) {
+  constexpr std::size_t kEntryCount = 1000;
+  constexpr std::size_t kEntrySize = 10'000;
+  ModelCluster cluster(1, 3, kSecond);
+  commit_some_entries(cluster).hosts[2].log.reset();
+  cluster.hosts[0].log->append_entries({kEntryCount, std::string(kEntrySize, 'x')}, kSecond);
+  cluster.run_for(2 * kSecond, 0);
+  ASSERT_GT(cluster.committed_entries.size(), kEntryCount);
+
+  cluster.hosts[0].log.reset();
+  cluster.sent_byte_count = 0;
+  cluster.boot_host(2);
+  cluster.run_for(2 * kSecond, 0);
+  cluster.start_epoch(2);
+  cluster.run_for(kSecond, 0);
+  EXPECT_EQ(cluster.hosts[2].log->get_leading_epoch(), 2);
+  EXPECT_EQ(cluster.hosts[2].log->get_commit().index, cluster.committed_entries.size());
+  EXPECT_LE(cluster.max_message_size, LogOptions().max_suffix_size + kEntrySize);
+  EXPECT_LT(cluster.sent_byte_count, kEntryCount * kEntrySize * 11 / 10);
 }
 
 TEST(ReplicatedLog, HungDiskOfOneFollowerDelaysNothingAndThatOfTwoStopsCommits) {

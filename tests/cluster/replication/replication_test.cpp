@@ -8,6 +8,7 @@
 
 #include "cluster/launch/local_hosts.h"
 #include "cluster/link/host_sockets.h"
+#include "cluster/replication/checkpoint_store.h"
 #include "core/error.h"
 #include "core/temporary_directory.h"
 
@@ -100,6 +101,34 @@ TEST_F(ReplicationTest, StandbyContinuesFromTheCheckpointAndTheLog) {
   const LogSlice slice = get_host(host).read_log(0, {info.log_index}).value();
   EXPECT_THAT(slice.entries, ElementsAre("after"));
   EXPECT_EQ(slice.end, end);
+}
+
+TEST_F(ReplicationTest, LogAboveTheLimitOfAMessageReachesAReturningHost) {
+  commit_entry("first");
+  hosts[2].reset();
+  LogPoint end;
+  for (std::size_t size = 0; size <= HostNetwork::kMaxMessageSize; size += 4 << 20)
+    end = commit_entry(std::string(4 << 20, 'x'));
+  start_host(2);
+  wait_until([&] { return get_host(2).read_log(0, {end.index})->end == end; });
+  hosts[0].reset();
+  EXPECT_EQ(commit_entry("last").index, end.index + 1);
+}
+
+TEST_F(ReplicationTest, ManifestAboveTheLimitOfAMessageIsCopied) {
+  const LogPoint point = commit_entry("first");
+  // Long names of one file give the manifest its size with few system calls.
+  fs::path name;
+  for (int depth = 0; depth < 14; ++depth) name /= std::string(250, 'd');
+  name /= "record";
+  const fs::path path = get_directory(0) / "station";
+  create_directories((path / name).parent_path());
+  replace_file(path / name, "samples");
+  get_host(0).add_checkpoint(0, {0, 0}, path, {name});
+  const std::vector<std::string> names(TlsConnection::kMaxMessageSize / name.native().size(), name);
+  get_host(0).add_checkpoint(0, {point.index, point.horizon_ns}, path, names);
+  wait_until([&] { return get_host(1).find_checkpoint(0) == get_host(0).find_checkpoint(0); });
+  EXPECT_EQ(get_host(1).get_checkpoint_store(0).get_manifest()->files.size(), names.size());
 }
 
 TEST_F(ReplicationTest, FormerExecutorCommitsNothingAfterAHandoverAndFollows) {
