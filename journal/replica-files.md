@@ -26,7 +26,20 @@ that a write partly covers is still found.
 - The history has its own checksums. A check without a verdict restarts the replica once in each run.
 - The stored checkpoint is verified before each restore, because the run's initial state has no checksums of its own. A host fetches only the damaged files again.
 
+## Between two runs
+
+No process has the checksums then, and the host that starts the next run gives its files to all.
+
+| Option | Result |
+|---|---|
+| One checksum for each node's directory, without the content of records and the audit log; a changed host yields | The earlier design. It missed a change that keeps a size. With the content, three hosts that each have another damaged file still lose one |
+| A changed host recomputes the run's end from its checkpoint | Not built. The scenario and the executable can change at `up`, and a record shares its inode with the checkpoint's copy |
+| A vote of the hosts on each file | Not built. Every `up` would need all hosts, and read all their files |
+| **Store a checksum of each file at `down`; a changed host yields, and the last one fetches its changed files** | Chosen. A fetched file is verified with the fetching host's own checksum, so any host's copy can be tried, also that of one which missed `down` |
+
+A host that has not answered may have the only intact copy, so the start waits for it, or for `declare-lost`.
+
 ## What remains
 
-- Between two runs no process has the checksums, so the host that starts the next run gives its files to all. That is consistent, but does not use the others' intact copies.
+- Release 0.4.0 stored no checksums, so the first start after it cannot tell which host's copy is damaged.
 - A history segment that is damaged before its first checkpoint enters that checkpoint. Its host then waits for a later checkpoint of another host, and after `down` there is none.

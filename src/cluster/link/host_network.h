@@ -21,6 +21,7 @@ enum class HostProtocol : std::uint16_t {
   kLogs,
   kCheckpoints,
   kRackSteps,
+  kDiskRepair,
 };
 
 [[nodiscard]] constexpr HostStreamId make_stream_id(HostProtocol protocol, std::uint16_t index = 0) {

@@ -168,6 +168,7 @@ class Replication::Implementation {
     status_.current_hosts = agreement_.find_current_hosts();
     report.cost = status_.costs[self_];
     report.replica = replica_readiness_;
+    report.missing_hosts |= awaited_hosts_;
     report = assigner_.update_report(report, live_hosts, now_ns);
     const std::optional<SharedState> state = assigner_.plan_state(now_ns);
     lock.unlock();
@@ -381,6 +382,7 @@ class Replication::Implementation {
   StationAssigner assigner_;
   ClusterStatus status_;
   HostSet lost_hosts_;
+  HostSet awaited_hosts_;
   ReplicaReadiness replica_readiness_ = options_.replica_readiness;
   std::exception_ptr error_;
   std::vector<std::unique_ptr<CheckpointStore>> stores_;
@@ -476,6 +478,13 @@ HostSet Replication::find_missing_hosts() const {
   const Lock lock(implementation_->mutex_);
   return implementation_->assigner_.find_missing_hosts();
 }
+
+void Replication::set_awaited_hosts(const HostSet& hosts) {
+  const Lock lock(implementation_->mutex_);
+  implementation_->awaited_hosts_ = hosts;
+}
+
+HostSet Replication::get_lost_hosts() const { return implementation_->get_lost_hosts(); }
 
 void Replication::declare_lost_hosts(const HostSet& hosts) {
   // A session ends with its host's boot, so no later one gets the message.

@@ -107,6 +107,10 @@ class Replication {
   void request_change(std::function<void(SharedState&)> change);
   /// Returns the hosts without whose disks some live host cannot catch up.
   [[nodiscard]] HostSet find_missing_hosts() const;
+  /// Adds `hosts`, in place of those of the previous call, to the result of find_missing_hosts() on all hosts.
+  void set_awaited_hosts(const HostSet& hosts);
+  /// Returns the hosts of each declare_lost_hosts() that has reached this boot.
+  [[nodiscard]] HostSet get_lost_hosts() const;
   /// Lets the live hosts catch up without the disks of `hosts`. It does not apply to any later boot.
   void declare_lost_hosts(const HostSet& hosts);
   /// Orders the hosts that could equally take a station over; the lowest is first.

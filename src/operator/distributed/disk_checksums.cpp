@@ -1,21 +1,41 @@
 #include "operator/distributed/disk_checksums.h"
 
-#include <fmt/core.h>
+#include <set>
 
 #include "core/file_tree.h"
-#include "history/checksum.h"
+#include "core/state_archive.h"
 #include "operator/audit/audit_format.h"
+#include "operator/plant/durable_files.h"
 
 namespace peerex {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// An unreadable file counts as changed.
-std::string read_content_or_error(const fs::path& path) try {
+std::optional<std::string> read_readable_file(const fs::path& path) try {
   return read_file(path);
-} catch (const std::system_error& error) {
-  return error.what();
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+std::optional<ContentId> compute_checksum(const std::optional<std::string>& content) {
+  return content ? std::optional(compute_content_id(std::as_bytes(std::span(*content)))) : std::nullopt;
+}
+
+std::vector<std::string> list_inherited_files(const PlantDirectory& directory) {
+  std::vector<std::string> names;
+  for (const fs::path tree : {std::string_view("nodes"), kEndedRunsPath}) {
+    for (const fs::path& name : list_tree(directory.get_path() / tree).files) names.push_back(tree / name);
+  }
+  const PlantDirectory relative({});
+  for (const std::uint64_t number : list_audit_segments(directory))
+    names.push_back(get_audit_segment_path(relative, number));
+  std::vector<fs::path> state_names{relative.get_request_ids_path()};
+  for (const char* name : kInheritedFileNames) state_names.push_back(relative.get_state_directory() / name);
+  for (const fs::path& name : state_names) {
+    if (exists(directory.get_path() / name)) names.push_back(name);
+  }
+  return names;
 }
 
 void reject_empty_directory(const fs::path& path) {
@@ -26,37 +46,50 @@ void reject_empty_directory(const fs::path& path) {
       path, std::make_error_code(std::errc::no_such_file_or_directory));
 }
 
-}  // namespace
-
-DiskChecksums compute_disk_checksums(const PlantDirectory& directory) {
-  DiskChecksums checksums;
-  const auto add_file = [&](const fs::path& disk, const fs::path& name, bool includes_content) {
-    const fs::path path = directory.get_path() / name;
-    const std::string content = includes_content ? read_content_or_error(path) : "";
-    std::string& checksum = checksums[disk];
-    checksum = compute_checksum_text(fmt::format("{} {} {} {}", checksum, name.string(), file_size(path), content));
-  };
-  for (const fs::path& name : list_tree(directory.get_path() / "nodes").files)
-    add_file("nodes" / *name.begin(), "nodes" / name, name.parent_path().filename() != "records");
-  const PlantDirectory names({});
-  for (const std::uint64_t number : list_audit_segments(directory))
-    add_file(names.get_audit_directory(), get_audit_segment_path(names, number), false);
-  return checksums;
+/// Checks the directory of each node, and that of the audit log, if `checksums` has files in it.
+void reject_empty_volumes(const PlantDirectory& directory, const DiskChecksums& checksums) {
+  std::set<std::string> volumes;
+  for (const auto& [name, checksum] : checksums) {
+    if (name.starts_with("nodes/") || name.starts_with("operator/audit/"))
+      volumes.insert(name.substr(0, name.find('/', name.find('/') + 1)));
+  }
+  for (const std::string& name : volumes) reject_empty_directory(directory.get_path() / name);
 }
 
-std::optional<fs::path> find_changed_disk(const PlantDirectory& directory, const DiskChecksums& expected) {
+}  // namespace
+
+ContentId store_disk_checksums(const PlantDirectory& directory) {
+  DiskChecksums checksums;
+  // No content has the checksum 0, so an unreadable file later counts as damaged.
+  for (const std::string& name : list_inherited_files(directory))
+    checksums[name] = compute_checksum(read_readable_file(directory.get_path() / name)).value_or(ContentId());
+  const StateBytes bytes = save_state_bytes(checksums);
+  replace_file(directory.get_path() / kDiskChecksumsPath, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  return compute_content_id(bytes);
+}
+
+DiskChanges find_disk_changes(const PlantDirectory& directory, const std::optional<ContentId>& expected) {
   const fs::path& root = directory.get_path();
   reject_empty_directory(root / "nodes");
-  if (expected.empty()) {
+  const std::optional<std::string> text = read_readable_file(root / kDiskChecksumsPath);
+  if (!expected || compute_checksum(text) != expected) {
     reject_empty_directory(directory.get_audit_directory());
-    return is_present(root / "nodes") ? std::nullopt : std::optional(root / "nodes");
+    if (expected) return {{{kDiskChecksumsPath, *expected}}};
+    return is_present(root / "nodes") ? DiskChanges() : DiskChanges{{{"nodes", {}}}};
   }
-  for (const auto& [name, checksum] : expected) reject_empty_directory(root / name);
-  DiskChecksums checksums = compute_disk_checksums(directory);
-  for (const auto& [name, checksum] : expected) {
-    if (checksums[name] != checksum) return root / name;
+  DiskChanges changes;
+  DiskChecksums& checksums = changes.damaged_files;
+  load_state_bytes(std::as_bytes(std::span(*text)), checksums);
+  reject_empty_volumes(directory, checksums);
+  for (const std::string& name : list_inherited_files(directory)) {
+    const auto entry = checksums.find(name);
+    if (entry == checksums.end()) {
+      changes.unexpected_path = name;
+    } else if (compute_checksum(read_readable_file(root / name)) == entry->second) {
+      checksums.erase(entry);
+    }
   }
-  return std::nullopt;
+  return changes;
 }
 
 }  // namespace peerex

@@ -4,21 +4,38 @@
 #include <optional>
 #include <string>
 
+#include "checkpoint/content_store.h"
 #include "operator/plant/plant_directory.h"
 
-// Shows whether a host still has the files that its last run left. A volume can be unmounted, or have older files.
+// Shows whether a host still has the files that its last run left. A volume can be unmounted or have older files, and
+// any file can be damaged while the plant is down.
 
 namespace peerex {
 
-/// By the relative path of each node's directory, and of the audit log's, if that has files.
-using DiskChecksums = std::map<std::string, std::string>;
+/// In the state directory of each run: the checksums of the shares from which the plant's data comes; see LegacyShare.
+inline constexpr const char* kShareListName = "shares.json";
+/// The files of the state directory that a run inherits, besides those of copy_node_disks().
+inline constexpr std::array kInheritedFileNames{"identity.json", "settled.bin", "triggers.bin", "unarchived.bin",
+                                                kShareListName};
+/// Has the DiskChecksums of the end of the last run.
+inline constexpr const char* kDiskChecksumsPath = "operator/run_end.checksums";
 
-/// Covers the name and size of each file, and the content of all but the records and the audit log.
-[[nodiscard]] DiskChecksums compute_disk_checksums(const PlantDirectory& directory);
+/// By the path in the host's directory of each file that the next run inherits.
+using DiskChecksums = std::map<std::string, ContentId>;
 
-/// Returns a directory whose files differ from `expected`, which is empty if release 0.4.0 ended the run. Throws
-/// std::filesystem::filesystem_error if a directory that had files is empty, as is a mount point without its volume.
-[[nodiscard]] std::optional<std::filesystem::path> find_changed_disk(const PlantDirectory& directory,
-                                                                     const DiskChecksums& expected);
+/// Reads all those files, and writes kDiskChecksumsPath. Returns that file's checksum.
+[[nodiscard]] ContentId store_disk_checksums(const PlantDirectory& directory);
+
+struct DiskChanges {
+  /// The expected checksums of the files that are absent, unreadable or different. If kDiskChecksumsPath is among them,
+  /// nothing is known of the others.
+  DiskChecksums damaged_files;
+  std::optional<std::string> unexpected_path;
+};
+
+/// Compares the files with those of store_disk_checksums(), which returned `expected`. That is absent if release 0.4.0
+/// ended the run. Throws std::filesystem::filesystem_error if a directory that had files is empty, as is a mount point
+/// without its volume.
+[[nodiscard]] DiskChanges find_disk_changes(const PlantDirectory& directory, const std::optional<ContentId>& expected);
 
 }  // namespace peerex

@@ -18,6 +18,8 @@ struct ForeignShareError : std::runtime_error {
 struct RunSource {
   PlantDirectory directory;
   RunEnd end;
+  /// Some files are damaged, and a host that may have had them was declared lost.
+  bool has_gap = false;
 };
 
 /// The data that a host has from before the plant's first replicated run: its share of the disks, as release 0.3.0 and

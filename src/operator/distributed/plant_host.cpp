@@ -6,6 +6,7 @@
 #include "core/disk_watchdog.h"
 #include "core/error.h"
 #include "operator/distributed/checkpoint_repair.h"
+#include "operator/distributed/disk_repair.h"
 #include "operator/distributed/legacy_share.h"
 #include "operator/distributed/peer_watcher.h"
 #include "operator/distributed/station_replica.h"
@@ -30,6 +31,14 @@ constexpr int kMaxDamageCount = 10;
 
 /// Ends this host's part while the plant may continue.
 struct HostExit : std::exception {};
+
+/// The state of a host's disks that have changed since the end of a run.
+struct PendingRepair {
+  std::uint64_t run_number = 0;
+  DiskChecksums damaged_files;
+  /// These have no intact copy of any of the files.
+  HostSet asked_hosts{};
+};
 
 /// Returns whether the log entry has a request other than a read.
 bool has_client_input(std::string_view entry) {
@@ -83,6 +92,7 @@ class PlantHost {
       while (!finished_run_) {
         poll_host();
         if (!advance_host()) std::this_thread::sleep_for(kPollInterval);
+        replication_.set_awaited_hosts(std::exchange(awaited_hosts_, {}));
       }
     } catch (const HostExit&) {
       const std::optional<Verdict> verdict = stop_.find_peer_verdict();
@@ -190,17 +200,52 @@ class PlantHost {
            });
   }
 
-  /// Returns nullopt if this host's disks have changed since `end`, and another host offers its own.
+  /// Returns nullopt if this host's disks have changed since `end`, and another host offers its own or may have them.
   std::optional<RunSource> select_own_disks(const RunEnd& end) {
-    const std::optional<std::filesystem::path> path = find_changed_disk(directory_, end.disk_checksums);
-    if (!path) return RunSource{directory_, end};
-    const bool has_peer = has_peer_with_disks(end);
-    log_host_message(
-        fmt::format("{} has changed since run {} ended; {}", path->string(), end.number,
-                    has_peer ? "another host must start the run" : "no live host has that run's files unchanged"));
-    if (!has_peer) return RunSource{directory_, end};
-    changed_run_number_ = end.number;
-    return std::nullopt;
+    // A host that only waits does not read its files again.
+    if (!repair_ || repair_->run_number != end.number) {
+      repair_.reset();
+      const DiskChanges changes = find_disk_changes(directory_, end.files_checksum);
+      if (changes.damaged_files.empty() && !changes.unexpected_path) return RunSource{directory_, end};
+      const std::string& name =
+          changes.damaged_files.empty() ? *changes.unexpected_path : changes.damaged_files.begin()->first;
+      log_host_message(
+          fmt::format("{} has changed since run {} ended", (directory_.get_path() / name).string(), end.number));
+      repair_ = {end.number, changes.damaged_files};
+    }
+    if (has_peer_with_disks(end)) {
+      log_host_message("another host must start the run");
+      changed_run_number_ = end.number;
+      return std::nullopt;
+    }
+    if (!repair_disks(end)) return std::nullopt;
+    const DiskChecksums& files = repair_->damaged_files;
+    if (!files.empty()) {
+      log_host_message(fmt::format("no host has an intact copy of {} files, such as {}; the run starts without one",
+                                   files.size(), files.begin()->first));
+    }
+    const bool has_gap = !files.empty() && list_unasked_hosts().any();
+    repair_.reset();
+    return RunSource{directory_, end, has_gap};
+  }
+
+  [[nodiscard]] HostSet list_unasked_hosts() const {
+    return replication_.get_quorum().get_all_hosts().reset(self_) & ~repair_->asked_hosts;
+  }
+
+  /// Fetches the damaged files. Returns false while a host that may have one of them has not answered.
+  bool repair_disks(const RunEnd& end) {
+    DiskChecksums& files = repair_->damaged_files;
+    for (const auto& [host, report] : monitor_.list_live_reports()) {
+      if (files.empty() || !list_unasked_hosts()[host]) continue;
+      const bool lacked_checksums = files.contains(kDiskChecksumsPath);
+      repair_->asked_hosts[host] = disk_repair_.fetch_files(host, files, exit_request_.get_token());
+      if (!lacked_checksums || !files.empty()) continue;
+      *repair_ = {end.number, find_disk_changes(directory_, end.files_checksum).damaged_files};
+      return false;
+    }
+    awaited_hosts_ = files.empty() ? HostSet() : list_unasked_hosts() & ~replication_.get_lost_hosts();
+    return awaited_hosts_.none();
   }
 
   /// Returns false if the log shows that nothing has changed the disks since `end`.
@@ -244,8 +289,8 @@ class PlantHost {
     if (!log_end) return false;
     for (const auto& [host, report] : monitor_.list_reports())
       end.is_reported |= report.finished_run_number == end.number && report.is_verdict_reported;
-    const Verdict earlier_verdict =
-        add_gap_verdict(end.is_reported ? Verdict::kNotExercised : end.verdict, end.log_index);
+    Verdict earlier_verdict = add_gap_verdict(end.is_reported ? Verdict::kNotExercised : end.verdict, end.log_index);
+    if (source->has_gap) earlier_verdict = combine_verdicts(earlier_verdict, Verdict::kNoVerdict);
     prepare_run_start(directory_, source->directory, {end.number + 1, log_end->index, earlier_verdict, scenario},
                       std::max(log_end->horizon_ns, cycle_limit), replication_, options_);
     return true;
@@ -361,7 +406,7 @@ class PlantHost {
       const TimingConfig& timing = start.scenario.plant.timing;
       mark_cycle_limit(directory_, timing.first_cycle + result.duration_ns / from_us(timing.cycle_us) + 1);
       write_run_end(directory_,
-                    {start.number, replica.get_log_index(), verdict, false, compute_disk_checksums(directory_)});
+                    {start.number, replica.get_log_index(), verdict, false, store_disk_checksums(directory_)});
       store_runs(start, executor, &result, verdict);
       try_write(options_, [this] { legacy_share_.remove_preserved_share(); });
       if (const std::set<BootId>& boots = replica.get_stopped_boots(); boots.contains(monitor_.get_boot_id()))
@@ -463,6 +508,9 @@ class PlantHost {
   std::exception_ptr start_error_;
   /// The run since whose end this host's disks have changed, or 0.
   std::uint64_t changed_run_number_ = 0;
+  std::optional<PendingRepair> repair_;
+  /// Those for whose files the present call of advance_host() waits.
+  HostSet awaited_hosts_;
   std::stop_source exit_request_;
 
   HostNetwork network_;
@@ -471,6 +519,7 @@ class PlantHost {
   RequestRouter router_;
   StopCoordinator stop_{network_, replication_, monitor_, timeout_ns_};
   LegacyShare legacy_share_;
+  DiskRepair disk_repair_{directory_, network_};
   PeerWatcher watcher_{{host_, options_, network_, monitor_, replication_, router_}};
   std::optional<RackThread> rack_;
 };

@@ -26,9 +26,6 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr int kFormatVersion = 1;
-/// The files of the state directory that a run inherits, besides those of copy_node_disks().
-constexpr std::array kInheritedFileNames{"identity.json", "settled.bin", "triggers.bin", "unarchived.bin",
-                                         kShareListName};
 
 PlantDirectory get_initial_state(const PlantDirectory& directory) {
   return PlantDirectory(directory.get_path() / kInitialStateDirectory);
@@ -170,8 +167,10 @@ std::optional<RunEnd> read_run_end(const PlantDirectory& directory) {
   if (!has_replicated_run(directory)) return RunEnd();
   const json document = read_document(get_end_path(directory));
   if (!document.contains("number")) return std::nullopt;
-  return {{document["number"], document.at("log_index"), parse_verdict(document.at("verdict")),
-           document.at("is_reported"), document.value("disk_checksums", DiskChecksums())}};
+  RunEnd end{document["number"], document.at("log_index"), parse_verdict(document.at("verdict")),
+             document.at("is_reported")};
+  if (document.contains("files_checksum")) end.files_checksum = document["files_checksum"].get<ContentId>();
+  return end;
 }
 
 void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
@@ -183,9 +182,12 @@ void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
   for (const fs::path& path : list_durable_state_files(directory)) sync_file(path);
   if (exists(directory.get_audit_directory())) sync_directory(directory.get_audit_directory());
   sync_directory(directory.get_state_directory());
-  const json document{{"format_version", kFormatVersion}, {"number", end.number},
-                      {"log_index", end.log_index},       {"verdict", get_name(end.verdict)},
-                      {"is_reported", end.is_reported},   {"disk_checksums", end.disk_checksums}};
+  json document{{"format_version", kFormatVersion},
+                {"number", end.number},
+                {"log_index", end.log_index},
+                {"verdict", get_name(end.verdict)},
+                {"is_reported", end.is_reported}};
+  if (end.files_checksum) document["files_checksum"] = *end.files_checksum;
   replace_file_durably(get_end_path(directory), document.dump(1) + '\n');
 }
 

@@ -12,9 +12,6 @@
 
 namespace peerex {
 
-/// In the state directory of each run: the checksums of the shares from which the plant's data comes; see LegacyShare.
-inline constexpr const char* kShareListName = "shares.json";
-
 struct RunStart {
   /// Counts the plant's runs from 1.
   std::uint64_t number = 0;
@@ -34,7 +31,8 @@ struct RunEnd {
   Verdict verdict = Verdict::kNotExercised;
   /// `down` has reported the verdict.
   bool is_reported = false;
-  DiskChecksums disk_checksums;
+  /// The result of store_disk_checksums(). Release 0.4.0 stored none.
+  std::optional<ContentId> files_checksum;
 };
 
 /// Returns whether the directory has ever been given a replicated run's files.
