@@ -38,9 +38,13 @@ TimeInterval get_final_cycles(const UnitEvidence& evidence) {
   return {end_ns - kFinalCycleCount * evidence.cycle_ns, end_ns};
 }
 
-/// Returns the setpoints in force.
-std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment,
-                                          CarriedEvidence& carried) {
+struct BridgeFindings {
+  /// See MachineTrace.
+  std::vector<SetpointChange> setpoints;
+  IntervalSet holds;
+};
+
+BridgeFindings check_bridges(const UnitEvidence& evidence, UnitAssessment& assessment, CarriedEvidence& carried) {
   const StationEvidence& station = evidence.station;
   PromiseLog freshness_log(station, evidence.unit, assessment.get_promise(Promise::kFreshness));
   PromiseLog order_log(station, evidence.unit, assessment.get_promise(Promise::kOrder));
@@ -52,6 +56,7 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
     NodeId bridge;
     FreshnessChecker freshness;
     OrderChecker order;
+    IntervalSet holds;
   };
   std::vector<BridgeCheckers> bridges;
   for (const NodeId bridge : evidence.get_nodes(NodeRole::kBridge)) {
@@ -68,11 +73,15 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
         checkers.freshness.add_firing(cycle, firing);
         checkers.order.add_firing(time_ns, cycle, firing);
         setpoints.add_firing(time_ns, firing);
+        if (firing.is_held())
+          checkers.holds.add({evidence.get_cycle_start_ns(cycle), evidence.get_cycle_start_ns(cycle + 1)});
       });
     }
   }
   IntervalSet control_gaps = ~IntervalSet();
+  std::vector<IntervalSet> holds;
   for (BridgeCheckers& checkers : bridges) {
+    holds.push_back(std::move(checkers.holds));
     checkers.freshness.finish();
     control_gaps = control_gaps & checkers.freshness.get_unhealthy_misses();
     carried.firings.push_back(checkers.order.get_last_firing());
@@ -80,7 +89,7 @@ std::vector<SetpointChange> check_bridges(const UnitEvidence& evidence, UnitAsse
       carried.miss_counts.push_back(misses);
   }
   check_control_gaps(evidence, control_gaps, freshness_log);
-  return setpoints.list_changes(station.plant.units[evidence.unit]);
+  return {setpoints.list_changes(station.plant.units[evidence.unit]), find_overlaps(holds, holds.size() / 2 + 1)};
 }
 
 std::int64_t count_discovery_deliveries(const StationEvidence& station, auto nodes) {
@@ -117,8 +126,9 @@ MachineTrace check_control_path(const UnitEvidence& evidence, UnitAssessment& as
   assessment.in_service_ns = find_in_service_time(evidence);
   // The deliveries come first: they show that the history covers the whole window before the rest relies on it.
   check_deadline(evidence, assessment);
-  MachineTrace trace =
-      read_machine_trace(evidence, check_bridges(evidence, assessment, carried), assessment.in_service_ns);
+  BridgeFindings bridges = check_bridges(evidence, assessment, carried);
+  MachineTrace trace = read_machine_trace(evidence, std::move(bridges.setpoints), assessment.in_service_ns);
+  trace.bridge_holds = std::move(bridges.holds);
   trace.has_missed_cycles = assessment.metrics.missed_cycle_count > 0;
   return trace;
 }

@@ -25,8 +25,10 @@ void check_deadline(const UnitEvidence& evidence, UnitAssessment& assessment);
 VoltageFindings check_voltage(const UnitEvidence& evidence, const StationDisturbances& disturbances,
                               const JointControlFindings& joint_control, UnitAssessment& assessment);
 /// Returns when each limit acted in a healthy controller that was driving, or faults beyond the premise interrupted it:
-/// the limiters in the order of Limiter, then regulator.vrmax and regulator.vrmin.
-[[nodiscard]] std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless);
+/// the limiters in the order of Limiter, then regulator.vrmax and regulator.vrmin. See MachineTrace for the arguments.
+[[nodiscard]] std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless,
+                                                        const IntervalSet& bridge_holds);
+/// While a line has an open pole, returns one line that is equivalent to all.
 [[nodiscard]] std::vector<LineConfig> list_lines_in_service(const StationEvidence& station, TimeNs time_ns);
 /// Logs the unit's trip, pole slips and overspeeds. Returns whether one of them is `outside`.
 bool check_machine_failures(const UnitEvidence& evidence, const StationDisturbances& disturbances, PromiseLog& log);

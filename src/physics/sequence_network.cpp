@@ -23,6 +23,25 @@ void add_branch(Phasor admittance_pu, const std::array<double, 3>& weights, Sequ
   }
 }
 
+void add_lines(const PlantConfig& plant, std::span<const LineConfig> lines, bool has_open_pole,
+               SequenceCircuit& circuit) {
+  for (const LineConfig& line : lines) {
+    circuit.add_line(divide_phasors(plant.layout.unit_count, {line.r_pu, line.x_pu}), plant.grid.zero_sequence_ratio,
+                     has_open_pole);
+  }
+}
+
+/// Returns the positive-sequence admittance that the machines of `plant` see, with their initial breakers.
+Phasor compute_bus_admittance_pu(const PlantConfig& plant, const SequenceCircuit& circuit) {
+  const std::vector<double> rating_ratios = compute_rating_ratios(plant);
+  double susceptance_pu = 0;
+  for (std::size_t unit = 0; unit < plant.units.size(); ++unit) {
+    const GeneratorConfig& machine = plant.units[unit].generator;
+    if (machine.breaker_closed) susceptance_pu += rating_ratios[unit] / (machine.xd_pp + machine.transformer_x_pu);
+  }
+  return SequenceNetwork(1, 0, 0, 1).reduce_to_bus(circuit, susceptance_pu).admittance_pu;
+}
+
 }  // namespace
 
 SequenceCircuit::SequenceCircuit(const PlantConfig& plant) {
@@ -147,17 +166,19 @@ double compute_equivalent_reactance_pu(const PlantConfig& plant, const Event& fa
   if (fault.fault_kind == FaultKind::kThreePhase) return fault.reactance_pu;
   const double unit_count = plant.layout.unit_count;
   SequenceCircuit circuit(plant);
-  for (const LineConfig& line : plant.grid.lines)
-    circuit.add_line(divide_phasors(unit_count, {line.r_pu, line.x_pu}), plant.grid.zero_sequence_ratio, false);
+  add_lines(plant, plant.grid.lines, false, circuit);
   circuit.add_fault(fault.fault_kind, unit_count / fault.reactance_pu);
-  const std::vector<double> rating_ratios = compute_rating_ratios(plant);
-  double susceptance_pu = 0;
-  for (std::size_t unit = 0; unit < plant.units.size(); ++unit) {
-    const GeneratorConfig& machine = plant.units[unit].generator;
-    if (machine.breaker_closed) susceptance_pu += rating_ratios[unit] / (machine.xd_pp + machine.transformer_x_pu);
-  }
-  const ReducedNetwork network = SequenceNetwork(1, 0, 0, 1).reduce_to_bus(circuit, susceptance_pu);
-  return divide_phasors(unit_count, network.admittance_pu - circuit.lines[kPositive][kPositive]).imag();
+  return divide_phasors(unit_count, compute_bus_admittance_pu(plant, circuit) - circuit.lines[kPositive][kPositive])
+      .imag();
+}
+
+LineConfig compute_equivalent_line(const PlantConfig& plant, std::span<const LineConfig> whole_lines,
+                                   std::span<const LineConfig> open_pole_lines) {
+  SequenceCircuit circuit(plant);
+  add_lines(plant, whole_lines, false, circuit);
+  add_lines(plant, open_pole_lines, true, circuit);
+  const Phasor impedance_pu = divide_phasors(plant.layout.unit_count, compute_bus_admittance_pu(plant, circuit));
+  return {.r_pu = impedance_pu.real(), .x_pu = impedance_pu.imag()};
 }
 
 }  // namespace peerex

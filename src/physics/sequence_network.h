@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "config/event.h"
 #include "config/plant.h"
@@ -79,5 +80,8 @@ struct NegativeSequence {
 
 /// Returns the reactance of the three-phase fault that has the positive-sequence effect of `fault` on `plant` alone.
 [[nodiscard]] double compute_equivalent_reactance_pu(const PlantConfig& plant, const Event& fault);
+/// Returns the one line that has the positive-sequence effect of `whole_lines` and `open_pole_lines` on `plant` alone.
+[[nodiscard]] LineConfig compute_equivalent_line(const PlantConfig& plant, std::span<const LineConfig> whole_lines,
+                                                 std::span<const LineConfig> open_pole_lines);
 
 }  // namespace peerex

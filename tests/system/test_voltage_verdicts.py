@@ -511,8 +511,6 @@ def test_station_target_is_reached_after_a_step_that_the_voltage_still_lags(sign
              [make_setpoint(100, 1 + sign * 0.06, "voltage"), make_setpoint(170, value_pu, mode)])
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/bugs/voltage-step-through-brief-mode-change.md")
 def test_voltage_step_through_a_brief_mode_change_has_no_violation():
     requests = [(100, 1.05, "voltage"), (200, 0.1, "reactive_power"), (220, 1.0, "voltage")]
     run_unit(12000, "regulator.ramp_pu_s = 0.5", [make_setpoint(*request) for request in requests])

@@ -88,6 +88,7 @@ void carry_machine_trace(const UnitEvidence& evidence, const StationDisturbances
   add_episodes(Kind::kDisplaced, convert_to_episodes(trace.displaced));
   add_episodes(Kind::kBusDisplacement, trace.bus_displacements);
   add_episodes(Kind::kExplainedFailure, convert_to_episodes(find_explained_failures(evidence, disturbances)));
+  if (evidence.unit == 0) add_episodes(Kind::kNegligibleFault, convert_to_episodes(disturbances.negligible_faults));
 }
 
 }  // namespace peerex

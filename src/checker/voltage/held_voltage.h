@@ -11,6 +11,8 @@ struct HeldVoltage {
     /// Beyond the band, but a disturbance explains that.
     kUnsettled,
     kLimited,
+    /// Not held, while faults beyond the premise can have moved the station.
+    kDisplaced,
     kNotHeld,
   };
 
@@ -19,8 +21,8 @@ struct HeldVoltage {
   double expected_pu = 0;
 };
 
-/// Takes the unit's consecutive samples, and updates `state`.
-[[nodiscard]] HeldVoltage judge_held_voltage(const RegulatorConfig& regulator, const JointSample& sample,
-                                             bool is_displaced, HeldVoltageState& state);
+/// Takes the unit's consecutive samples, and updates `state`. `is_displaced` is JointInterval::is_displaced.
+[[nodiscard]] HeldVoltage judge_held_voltage(const RegulatorConfig& regulator, const JointSample& previous,
+                                             const JointSample& sample, bool is_displaced, HeldVoltageState& state);
 
 }  // namespace peerex

@@ -27,6 +27,16 @@ std::string describe_spread(const JointControlState& state) {
 
 bool is_taking_part(const JointSample& sample) { return is_joint(sample.setpoint.mode) && !sample.is_disconnected; }
 
+/// Returns the times of JointInterval::is_displaced.
+IntervalSet find_displacements(const StationDisturbances& disturbances) {
+  IntervalSet times = disturbances.traces.front().remote_displacements;
+  for (const MachineTrace& trace : disturbances.traces) {
+    times |= trace.displaced;
+    for (const Episode& failure : trace.failures) times.add(failure.interval);
+  }
+  return times;
+}
+
 }  // namespace
 
 JointControlFindings::JointControlFindings(std::span<const std::optional<UnitEvidence>> units,
@@ -41,9 +51,7 @@ JointControlFindings::JointControlFindings(std::span<const std::optional<UnitEvi
   samples_.resize(units.size());
   run_parallel_tasks(units.size(), job_count,
                      [&](std::size_t unit) { samples_[unit] = read_joint_samples(*units[unit], disturbances); });
-  intervals_ = compute_joint_envelope(station_, samples_, targets_,
-                                      disturbances.twin_diverged | disturbances.traces.front().remote_displacements,
-                                      envelope_state_);
+  intervals_ = compute_joint_envelope(station_, samples_, targets_, find_displacements(disturbances), envelope_state_);
   held_voltages_.resize(units.size());
   for (std::size_t unit = 0; unit < units.size(); ++unit) judge_held_voltages(unit);
 }
@@ -52,7 +60,8 @@ void JointControlFindings::judge_held_voltages(UnitId unit) {
   const TraceState* const earlier = find_trace_state(station_, unit);
   HeldVoltageState state;
   for (std::size_t index = 0; index < intervals_.size(); ++index) {
-    held_voltages_[unit].push_back(judge_held_voltage(station_.plant.units[unit].regulator, samples_[unit][index],
+    held_voltages_[unit].push_back(judge_held_voltage(station_.plant.units[unit].regulator,
+                                                      samples_[unit][index > 0 ? index - 1 : 0], samples_[unit][index],
                                                       intervals_[index].is_displaced, state));
     if (earlier != nullptr && is_earlier_sample(station_, index)) state = earlier->held_voltage;
     if (get_sample_interval(station_, index).get_duration_ns() == kWidthIntervalNs) held_states_[unit] = state;
@@ -87,7 +96,7 @@ std::string JointControlFindings::log_station(UnitId unit, std::size_t index, Pr
   const JointControlState& state = *judged.state;
   const TimeInterval interval = get_sample_interval(station_, index);
   const double error_pu = std::abs(state.value_pu - state.target_pu);
-  const double spread_pu = sample.is_limited ? 0 : state.spread_pu;
+  const double spread_pu = sample.is_limited() ? 0 : state.spread_pu;
   log.add_checks(2);
   if (!(error_pu <= judged.max_error_pu) && state.free_unit_count == 0) {
     log.add_breach({kLimited, kNoNode, interval, true}, "every unit in joint control is at a limit; {}",
@@ -113,8 +122,8 @@ std::string JointControlFindings::log_held_voltage(UnitId unit, std::size_t inde
   if (finding == Finding::kLimited) {
     log.add_breach({kLimited, kNoNode, interval, true},
                    "a limit holds the voltage at {:.4f} pu; the unit must hold {:.4f} pu", voltage_pu, expected_pu);
-  } else if (finding == Finding::kNotHeld) {
-    log.add_breach({kVoltageNotHeld, kNoNode, interval},
+  } else if (finding >= Finding::kDisplaced) {
+    log.add_breach({kVoltageNotHeld, kNoNode, interval, finding == Finding::kDisplaced},
                    "the voltage is {:.4f} pu, but was {:.4f} pu when the orders ended", voltage_pu, expected_pu);
   }
   return fmt::format("the voltage is {:.4f} pu and the unit must hold {:.4f} pu", voltage_pu, expected_pu);
@@ -141,6 +150,12 @@ bool JointControlFindings::is_breached(UnitId unit, TimeNs time_ns) const {
   return held_voltages_[unit][index].finding >= HeldVoltage::Finding::kLimited ||
          (judged.state && is_taking_part(samples_[unit][index]) &&
           !(std::abs(judged.state->value_pu - judged.state->target_pu) <= judged.max_error_pu));
+}
+
+bool JointControlFindings::is_holding_without_order(UnitId unit, TimeNs time_ns) const {
+  const auto index = static_cast<std::size_t>((time_ns - station_.window.start_ns) / kWidthIntervalNs);
+  return !samples_.empty() && samples_[unit][index].has_no_order &&
+         std::ranges::none_of(samples_, [&](const auto& samples) { return samples[index].has_own_faults; });
 }
 
 std::optional<JointControlState> JointControlFindings::get_final_state() const {

@@ -24,6 +24,8 @@ class JointControlFindings {
                                                         ControlMode mode) const;
   /// Returns whether the unit is off the station's target or its held voltage at `time_ns`, without an excuse.
   [[nodiscard]] bool is_breached(UnitId unit, TimeNs time_ns) const;
+  /// Returns whether the unit gets no orders at `time_ns`, while the own faults of all units are within the premise.
+  [[nodiscard]] bool is_holding_without_order(UnitId unit, TimeNs time_ns) const;
 
   /// These two are for the next check.
   [[nodiscard]] const JointEnvelopeState& get_envelope_state() const { return envelope_state_; }

@@ -5,6 +5,7 @@
 #include "checker/limits.h"
 #include "checker/promises.h"
 #include "checker/voltage/station_targets.h"
+#include "core/portable_math.h"
 
 namespace peerex {
 namespace {
@@ -18,7 +19,7 @@ constexpr double kMinRampRatio = 0.5;
 constexpr double kMaxLagS = 1;
 constexpr double kIntervalS = to_seconds(kWidthIntervalNs);
 
-double compute_interval_decay(double time_constant_s) { return std::exp(-kIntervalS / time_constant_s); }
+double compute_interval_decay(double time_constant_s) { return compute_exponential(-kIntervalS / time_constant_s); }
 
 /// How fast the units can remove an error: by a ramp, and then with a time constant.
 struct Response {
@@ -94,7 +95,11 @@ class StationJudge {
 
   /// Takes consecutive intervals.
   JointInterval judge_interval(std::size_t index, bool is_displaced) {
-    const StationSums sums = sum_units(index);
+    StationSums sums = sum_units(index, 0);
+    if (sums.state && sums.state->free_unit_count == 0) {
+      // An end of the range of setpoints holds no unit that the target takes away from it.
+      sums = sum_units(index, sums.state->value_pu > sums.state->target_pu ? 1 : -1);
+    }
     const JointInterval previous = std::exchange(last_, {.state = sums.state, .is_displaced = is_displaced});
     if (!sums.state) return last_;
     const JointControlState& state = *sums.state;
@@ -119,7 +124,10 @@ class StationJudge {
 
     state_.injection_pu = state_.injection_pu * compute_interval_decay(kDecayTimeS) +
                           sums.injection_change_pu / (grid_pu + sums.connected_admittance_pu);
-    const double disturbance_pu = kBusPerTerminal * (sums.allowance_pu + state_.injection_pu);
+    const double line_pu = get_highest_admittance_pu(grid_pu);
+    const double remote_pu =
+        samples_.front()[index].remote_change_pu * line_pu / (line_pu + sums.connected_admittance_pu);
+    const double disturbance_pu = kBusPerTerminal * (sums.allowance_pu + state_.injection_pu + remote_pu);
     // A change of mode does not end the response to a unit's earlier setpoints, so it does not end their excuse.
     const double bus_change_pu = disturbance_pu + sums.pending_injection_pu / (grid_pu + sums.connected_admittance_pu);
     const double transient_pu = is_bus ? bus_change_pu + sums.max_slope_pu * state.spread_pu
@@ -175,7 +183,7 @@ class StationJudge {
     return admittance_pu;
   }
 
-  [[nodiscard]] StationSums sum_units(std::size_t index) const {
+  [[nodiscard]] StationSums sum_units(std::size_t index, int ignored_range_end) const {
     StationSums sums;
     JointControlState state;
     double bus_voltage_pu = 0;
@@ -188,7 +196,7 @@ class StationJudge {
       const bool is_member = is_joint(sample.setpoint.mode);
       sums.has_new_members |=
           is_member != is_joint(previous.setpoint.mode) || sample.is_disconnected != previous.is_disconnected;
-      sums.has_new_free_units |= sample.is_free() && !previous.is_free();
+      sums.has_new_free_units |= sample.is_free(ignored_range_end) && !previous.is_free();
       if (sample.is_disconnected) continue;
       const RegulatorConfig& regulator = station_.plant.units[unit].regulator;
       const double reactance_pu = station_.plant.units[unit].generator.transformer_x_pu + regulator.droop_pu;
@@ -198,7 +206,7 @@ class StationJudge {
       state.unit_count += is_member ? 1 : 0;
       sums.connected_admittance_pu += share / reactance_pu;
       sums.allowance_pu = std::max(sums.allowance_pu, sample.allowance_pu);
-      if (!sample.is_free()) {
+      if (!sample.is_free(ignored_range_end)) {
         if (!previous.is_disconnected)
           sums.injection_change_pu += share / reactance_pu * std::abs(sample.voltage_pu - previous.voltage_pu);
         continue;

@@ -10,9 +10,61 @@
 namespace peerex {
 namespace {
 
-/// A unit this near to the end of the range of voltage setpoints can have its reference there.
+/// A unit whose voltage is this near to the end of the range of voltage setpoints can have its reference there.
 constexpr double kRangeMarginPu = 0.01;
+/// The same for the reference of its twin, while the two are comparable.
+constexpr double kTwinRangeMarginPu = kMaxTwinDeviationPct / 100;
 constexpr Cycle kOrderLifespanCycleCount = 500;
+/// Orders that are this much later are still newer than those of a station that has lost one of its two gateways.
+constexpr Cycle kNegligibleOrderDelayCycleCount = 10;
+/// Babble below this part of a link's rate delays an order by a frame or two.
+constexpr double kNegligibleBabbleRatio = 0.1;
+
+int find_range_end(const RegulatorConfig& regulator, double value_pu, double margin_pu) {
+  if (value_pu > regulator.setpoint_max_pu - margin_pu) return 1;
+  return value_pu < regulator.setpoint_min_pu + margin_pu ? -1 : 0;
+}
+
+/// Returns when faults lose every frame from `sender` to `receiver`.
+IntervalSet find_total_outages(const FaultTimeline& faults, NodeId sender, NodeId receiver) {
+  const double max_partial_ratio = std::nextafter(1.0, 0.0);
+  return faults.find_isolations(sender, Direction::kOut, receiver) |
+         faults.find_isolations(receiver, Direction::kIn, sender) |
+         (faults.find_lan_outages(0, sender, receiver, max_partial_ratio) &
+          faults.find_lan_outages(1, sender, receiver, max_partial_ratio));
+}
+
+/// Returns when a controller of the unit can have a current order.
+IntervalSet find_order_times(const UnitEvidence& evidence) {
+  const StationEvidence& station = evidence.station;
+  IntervalSet orders;
+  for (const NodeId gateway : get_role_nodes(station.layout, NodeRole::kGateway)) {
+    IntervalSet without_statuses = ~IntervalSet();
+    IntervalSet without_orders = ~IntervalSet();
+    for (const NodeId controller : evidence.get_nodes(NodeRole::kController)) {
+      without_statuses = without_statuses & find_total_outages(station.faults, controller, gateway);
+      without_orders = without_orders & find_total_outages(station.faults, gateway, controller);
+    }
+    orders |= ~(station.faults.get_node(gateway).stopped | without_statuses | without_orders);
+  }
+  // An outage of a path begins one deadline before its fault.
+  return orders.widen(0, (kOrderLifespanCycleCount + 1) * station.cycle_ns);
+}
+
+/// Returns whether a slow or babble event of a gateway can delay its orders by kNegligibleOrderDelayCycleCount.
+bool can_delay_orders(const StationEvidence& station, const Event& event) {
+  if (event.type == EventType::kSlow)
+    return from_us(event.delay_us) > kNegligibleOrderDelayCycleCount * station.cycle_ns;
+  // Orders are in the class of setpoints.
+  if (event.type != EventType::kBabble ||
+      (station.plant.network.priority_queues && event.traffic_class > TrafficClass::kSetpoint))
+    return false;
+  return std::ranges::any_of(station.plant.topology, [&](const LanTopology& lan) {
+    return std::ranges::any_of(lan.devices, [&](const Device& device) {
+      return device.has_link() && event.rate_mbit_s > kNegligibleBabbleRatio * device.rate_mbit_s;
+    });
+  });
+}
 
 }  // namespace
 
@@ -25,12 +77,10 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
   const StationEvidence& station = evidence.station;
   const UnitConfig& config = station.plant.units[evidence.unit];
   const MachineTrace& trace = disturbances.traces[evidence.unit];
-  const std::vector<IntervalSet> limits = find_limit_times(evidence, {});
+  const std::vector<IntervalSet> limits = find_limit_times(evidence, {}, trace.bridge_holds);
   DisturbanceAllowance allowance(station, disturbances, evidence.unit);
   std::vector<JointSample> samples(trace.widths_pu.size());
-  IntervalSet orders;
-  for (const NodeId gateway : get_role_nodes(station.layout, NodeRole::kGateway))
-    orders |= (~station.faults.get_node(gateway).stopped).widen(0, kOrderLifespanCycleCount * station.cycle_ns);
+  const IntervalSet orders = find_order_times(evidence);
   const IntervalSet own_faults = evidence.beyond_premise.widen(0, kControlLossSettlingNs);
   const double decay_factor = compute_decay_factor(kWidthIntervalNs, kDecayTimeS);
   double own_width_pu = 0;
@@ -62,13 +112,15 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
     sample.setpoint = change->setpoint;
     own_width_pu = std::max<double>(own_width_pu * decay_factor, trace.own_widths_pu[index]);
     sample.own_width_pu = own_width_pu;
-    sample.has_no_order =
-        is_joint(sample.setpoint.mode) && !orders.overlaps(interval) && !own_faults.overlaps(interval);
+    sample.remote_change_pu = disturbances.get_remote_change_pu(own_interval.start_ns);
+    sample.has_own_faults = own_faults.overlaps(interval);
+    sample.has_no_order = is_joint(sample.setpoint.mode) && !orders.overlaps(interval) && !sample.has_own_faults;
     sample.has_active_limit =
         std::ranges::any_of(limits, [&](const IntervalSet& times) { return times.overlaps(interval); });
-    sample.is_limited = sample.has_active_limit ||
-                        sample.voltage_pu < config.regulator.setpoint_min_pu + kRangeMarginPu ||
-                        sample.voltage_pu > config.regulator.setpoint_max_pu - kRangeMarginPu;
+    sample.is_displaced = trace.displaced.overlaps(interval);
+    sample.has_twin = interval.end_ns <= trace.twin_stop_ns && !disturbances.twin_diverged.overlaps(interval);
+    sample.range_end = sample.has_twin ? find_range_end(config.regulator, sample.reference_pu, kTwinRangeMarginPu)
+                                       : find_range_end(config.regulator, sample.voltage_pu, kRangeMarginPu);
   }
   return samples;
 }
@@ -82,7 +134,11 @@ IntervalSet find_order_outages(const StationEvidence& station, std::span<const S
   for (const NodeId gateway : get_role_nodes(station.layout, NodeRole::kGateway)) {
     if (outages.empty()) break;
     const NodeFaults& faults = station.faults.get_node(gateway);
-    IntervalSet failures = faults.stopped | faults.throttled;
+    IntervalSet failures = faults.stopped;
+    for (const auto& [event, interval] : faults.timing_spans) {
+      if (can_delay_orders(station, *event))
+        failures.add({interval.start_ns, interval.end_ns + from_us(event->delay_us)});
+    }
     for (const UnitId unit : get_unit_ids(station.layout)) {
       std::vector<IntervalSet> cuts;
       for (const NodeId controller : get_role_nodes(station.layout, NodeRole::kController, unit))
@@ -90,7 +146,13 @@ IntervalSet find_order_outages(const StationEvidence& station, std::span<const S
       // The others outvote one controller without orders.
       failures |= find_overlaps(cuts, 2);
     }
-    outages = outages & failures.widen(0, kRestartCycleCount * station.cycle_ns);
+    IntervalSet lasting_failures;
+    for (const TimeInterval& failure : failures.widen(0, kRestartCycleCount * station.cycle_ns)) {
+      if (faults.crashed.overlaps(failure) ||
+          failure.end_ns > failure.start_ns + (kRestartCycleCount + kNegligibleOrderDelayCycleCount) * station.cycle_ns)
+        lasting_failures.add(failure);
+    }
+    outages = outages & lasting_failures;
   }
   return outages;
 }

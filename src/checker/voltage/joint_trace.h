@@ -20,16 +20,29 @@ struct JointSample {
   double allowance_pu = 0;
   /// What is left of the setpoint changes outside joint control: MachineTrace::own_widths_pu, with kDecayTimeS.
   double own_width_pu = 0;
+  /// StationDisturbances::get_remote_change_pu().
+  double remote_change_pu = 0;
+  /// 1 if the reference is at the upper end of the range of setpoints, -1 at the lower, and otherwise 0.
+  int range_end = 0;
+  /// The twin shows what the plant should do throughout the interval.
+  bool has_twin = false;
   /// These hold if they do in any row.
   bool is_disconnected = false;
+  /// See MachineTrace::displaced.
+  bool is_displaced = false;
   /// A limiter or the field ceiling acts.
   bool has_active_limit = false;
-  /// The same, or the voltage is near an end of the range of setpoints.
-  bool is_limited = false;
-  /// Every gateway has been stopped for longer than an order lasts, and the unit's own faults are within the premise.
+  /// The unit's own faults have been beyond the premise within kControlLossSettlingNs.
+  bool has_own_faults = false;
+  /// Without such faults, every gateway has been stopped or cut off from the unit for longer than an order lasts.
   bool has_no_order = false;
 
-  [[nodiscard]] bool is_free() const { return is_joint(setpoint.mode) && !is_disconnected && !is_limited; }
+  [[nodiscard]] bool is_limited() const { return has_active_limit || range_end != 0; }
+  /// The end `ignored_range_end` of the range of setpoints does not count as a limit.
+  [[nodiscard]] bool is_free(int ignored_range_end = 0) const {
+    return is_joint(setpoint.mode) && !is_disconnected && !has_active_limit &&
+           (range_end == 0 || range_end == ignored_range_end);
+  }
 };
 
 /// The end of the window can shorten the last interval.

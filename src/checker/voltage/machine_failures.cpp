@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "checker/promises.h"
+#include "physics/sequence_network.h"
 
 namespace peerex {
 namespace {
@@ -14,15 +15,17 @@ Breach make_breach(std::string_view clause_name, TimeInterval interval, bool is_
 
 std::vector<LineConfig> list_lines_in_service(const StationEvidence& station, TimeNs time_ns) {
   std::vector<bool> is_tripped(station.plant.grid.lines.size());
+  std::vector<bool> has_open_pole(is_tripped.size());
   for (const auto& [event, interval] : station.faults.get_spans()) {
-    if (event->type == EventType::kLineTrip && !event->is_single_pole && interval.contains(time_ns))
-      is_tripped[event->target] = true;
+    if (event->type == EventType::kLineTrip && interval.contains(time_ns))
+      (event->is_single_pole ? has_open_pole : is_tripped)[event->target] = true;
   }
   std::vector<LineConfig> lines;
+  std::vector<LineConfig> open_pole_lines;
   for (std::size_t index = 0; index < is_tripped.size(); ++index) {
-    if (!is_tripped[index]) lines.push_back(station.plant.grid.lines[index]);
+    if (!is_tripped[index]) (has_open_pole[index] ? open_pole_lines : lines).push_back(station.plant.grid.lines[index]);
   }
-  return lines;
+  return open_pole_lines.empty() ? lines : std::vector{compute_equivalent_line(station.plant, lines, open_pole_lines)};
 }
 
 bool check_machine_failures(const UnitEvidence& evidence, const StationDisturbances& disturbances, PromiseLog& log) {

@@ -6,6 +6,7 @@
 #include "checker/voltage/carried_trace.h"
 #include "checker/voltage/joint_trace.h"
 #include "checker/voltage/setpoint_envelope.h"
+#include "physics/cascade_grid.h"
 #include "physics/thermal_rating.h"
 
 namespace peerex {
@@ -136,7 +137,12 @@ class DisplacementTracker {
     const bool is_on_ramp = detect_ramp(row, change_pu);
     if (is_on_ramp) trace_.last_ramp_ns = time_ns;
     add_thermal_deviation(time_ns, row);
-    if (earlier_state_ != nullptr || !limits_.contains(time_ns)) return;
+    if (earlier_state_ != nullptr) return;
+    // A unit that holds a voltage never returns to the one that its twin holds.
+    if ((row.mode == ControlMode::kHold || row.mode == ControlMode::kOff) && row.breaker_closed != 0 &&
+        trace_.moved.contains(time_ns) && compute_twin_deviation_pct(row, plant_) > kTargetDeviationPct)
+      trace_.moved.add({time_ns, time_ns + kControlLossSettlingNs});
+    if (!limits_.contains(time_ns)) return;
     const auto follows_loss = [&](TimeNs delay_ns) {
       return control_losses_.overlaps({time_ns - delay_ns, time_ns + 1});
     };
@@ -265,6 +271,32 @@ std::vector<Episode> measure_failures(const UnitEvidence& evidence, const Machin
   return episodes;
 }
 
+/// Collects what the rows show of the other stations of a cascade.
+class CascadeTracker {
+ public:
+  CascadeTracker(const StationEvidence& station, MachineTrace& trace)
+      : station_(station), exchange_interval_ns_(get_exchange_interval_ns(station.plant)), trace_(trace) {}
+
+  /// Takes consecutive rows.
+  void add_row(TimeNs time_ns, const MachineObservation& previous, const MachineObservation& row) {
+    // A swing changes the steps of successive exchanges gradually.
+    constexpr double kMinStepRatio = 4;
+    trace_.interval_rows.resize((time_ns - station_.window.start_ns) / kWidthIntervalNs + 1, row);
+    trace_.interval_rows.back() = row;
+    if (time_ns % exchange_interval_ns_ >= station_.cycle_ns) return;
+    const double step_pu =
+        compute_switching_size_pu(row.voltage_pu - previous.voltage_pu, row.active_power_pu - previous.active_power_pu);
+    if (step_pu >= std::max(kMinCausePu, kMinStepRatio * std::exchange(last_step_pu_, step_pu)))
+      trace_.exchange_steps_ns.push_back(time_ns);
+  }
+
+ private:
+  const StationEvidence& station_;
+  TimeNs exchange_interval_ns_;
+  MachineTrace& trace_;
+  double last_step_pu_ = 0;
+};
+
 void add_plugin_failure(TimeNs time_ns, const MachineObservation& row, MachineTrace& trace) {
   if (row.twin_stopped != 0) trace.twin_stop_ns = std::min(trace.twin_stop_ns, time_ns);
   const auto failure = static_cast<PluginFailure>(row.twin_plugin_failure);
@@ -297,6 +329,10 @@ std::vector<SetpointChange> SetpointCollector::list_changes(const UnitConfig& co
   return changes;
 }
 
+double compute_switching_size_pu(double voltage_change_pu, double power_change_pu) {
+  return std::abs(voltage_change_pu) + kPowerWeight * std::abs(power_change_pu);
+}
+
 double compute_twin_deviation_pct(const MachineObservation& row, const PlantConfig& plant) {
   // One wrong sensor biases the median by a part of the noise, so no controller resolves a smaller distance.
   const double min_base_pu =
@@ -325,6 +361,8 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   GridSourceCursor grid(station.run.get_scenario());
   const bool has_twin_failures = station.run.has_twin_failures();
   const bool has_cascade_twin = station.run.get_scenario().station && !station.run.has_voltage_causes();
+  std::optional<CascadeTracker> cascade;
+  if (station.run.get_scenario().station) cascade.emplace(station, trace);
   Cycle next_cycle = evidence.find_next_cycle(station.window.start_ns);
   const auto throw_missing_row = [&] {
     throw EvidenceError("the history has no machines row for {} in cycle {}", get_unit_name(evidence.unit), next_cycle);
@@ -347,6 +385,7 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
     if (row.remote_displaced != 0 ||
         (has_cascade_twin && compute_twin_deviation_pct(row, station.plant) > kMaxTwinDeviationPct))
       trace.remote_displacements.add({time_ns, time_ns + kSettlingNs});
+    if (cascade) cascade->add_row(time_ns, *previous, row);
     previous = row;
     displacement.add_row(time_ns, row);
     if (time_ns < in_service_ns || row.trip_mask != 0) return;
@@ -361,6 +400,8 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   });
   if (next_cycle != evidence.find_next_cycle(station.window.end_ns)) throw_missing_row();
   displacement.finish_trace();
+  // The last interval can end before the unit's phase of its first cycle.
+  if (cascade && previous) trace.interval_rows.resize(trace.widths_pu.size(), *previous);
   // Without a twin, nothing shows when the effects of a fault have ended.
   for (const TimeInterval& interval : evidence.beyond_premise) {
     if (interval.end_ns > trace.twin_stop_ns)
@@ -368,9 +409,9 @@ MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<Setpoi
   }
   trace.failures = measure_failures(evidence, trace, find_failure_times(evidence, trace));
   trace.remote_failures = measure_failures(evidence, trace, trace.remote_failure_times);
-  for (const auto* const episodes : {&trace.failures, &trace.remote_failures}) {
-    if (!episodes->empty()) trace.twin_lost_ns = std::min(trace.twin_lost_ns, episodes->front().interval.start_ns);
-  }
+  // Another station's failure moves the plant and the twin alike.
+  if (!trace.failures.empty())
+    trace.twin_lost_ns = std::min(trace.twin_lost_ns, trace.failures.front().interval.start_ns);
   if (!trace.twin_failures_ns.empty())
     trace.twin_lost_ns = std::min(trace.twin_lost_ns, trace.twin_failures_ns.front() - kFailureWindowNs);
   return trace;

@@ -37,6 +37,11 @@ struct MachineTrace {
   /// Within kFailureWindowNs of the three above. The value is the range of the voltage plus kPowerWeight times that of
   /// the active power, and a trip ends the episode.
   std::vector<Episode> failures;
+  /// In a cascade, the rows in which an exchange has stepped the voltage or the power by kMinCausePu, and by far more
+  /// than the exchange before it.
+  std::vector<TimeNs> exchange_steps_ns;
+  /// In a cascade, the last row of each kWidthIntervalNs of the window.
+  std::vector<MachineObservation> interval_rows;
   /// The rows with MachineObservation::remote_failed, and this unit's episodes around them, as in `failures`.
   IntervalSet remote_failure_times;
   std::vector<Episode> remote_failures;
@@ -64,6 +69,8 @@ struct MachineTrace {
   DisplacementState final_displacement;
   /// When no controller drove during a breach of the premise.
   IntervalSet stateless;
+  /// When most bridges held an old command, so that no controller's command reached the field.
+  IntervalSet bridge_holds;
   /// A healthy bridge applied no new command in some cycle of the window.
   bool has_missed_cycles = false;
   /// From this time on, faults can have given the thermal limiters another heat than the twin's.
@@ -102,6 +109,8 @@ class SetpointCollector {
 [[nodiscard]] MachineTrace read_machine_trace(const UnitEvidence& evidence, std::vector<SetpointChange> setpoints,
                                               TimeNs in_service_ns);
 [[nodiscard]] SetpointEnvelope make_setpoint_envelope(const UnitEvidence& evidence, const MachineTrace& trace);
+/// Returns the size of a sudden change, in pu of voltage.
+[[nodiscard]] double compute_switching_size_pu(double voltage_change_pu, double power_change_pu);
 /// Returns the distance of the voltage from the twin's, in %. NaN counts as infinite.
 [[nodiscard]] double compute_twin_deviation_pct(const MachineObservation& row, const PlantConfig& plant);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checker/limits.h"
+#include "core/portable_math.h"
 
 namespace peerex {
 namespace {
@@ -40,7 +41,7 @@ double compensate_voltage(const MachineObservation& row, double droop_pu) {
 }
 
 double compute_decay_factor(TimeNs cycle_ns, double time_constant_s) {
-  return std::exp(-to_seconds(cycle_ns) / time_constant_s);
+  return compute_exponential(-to_seconds(cycle_ns) / time_constant_s);
 }
 
 void SetpointEnvelope::Range::restart(double start_pu, double measured_pu) {
@@ -149,11 +150,16 @@ void SetpointEnvelope::start(const MachineObservation& row, double voltage_pu) {
 
 void SetpointEnvelope::change_mode(const Setpoint& previous, const MachineObservation& row, double voltage_pu) {
   const Sequence sequence = is_soft_start_rising() ? Sequence::kSoftStart : select_slower_sequence();
+  const double pending_width_pu = state_.change_width_pu;
   state_.change_width_pu = std::max(state_.change_width_pu, state_.voltage.high_pu - state_.voltage.low_pu);
   if (setpoint_.mode == ControlMode::kFieldCurrent) {
     state_.field_current.restart(state_.tracked_field_current_pu, row.field_current_pu);
   } else if (previous.mode != ControlMode::kVoltage) {
+    const double ramp_pu = state_.voltage.ramp_pu;
     state_.voltage.restart(state_.tracked_voltage_pu, voltage_pu);
+    // The regulator keeps its voltage reference, which can still lead the voltage by what is left of a step.
+    if (previous.mode != ControlMode::kFieldCurrent)
+      state_.voltage.second_ramp_pu = move_towards(state_.tracked_voltage_pu, ramp_pu, pending_width_pu);
   } else if (state_.sequence != Sequence::kNone) {
     // The regulator may have ended that sequence, and so be anywhere between the ramp and the setpoint.
     state_.voltage.second_ramp_pu = previous.value_pu;

@@ -3,6 +3,7 @@
 #include "checker/limits.h"
 #include "checker/promises.h"
 #include "checker/voltage/final_state.h"
+#include "checker/voltage/remote_stations.h"
 #include "config/unit_ids.h"
 #include "core/error.h"
 #include "physics/load_flow.h"
@@ -119,8 +120,9 @@ struct StationModel {
 };
 
 /// Returns the station with `setpoints`, and the grid and breakers of `time_ns`. At the end of the window, each unit
-/// has the load that it approaches.
-StationModel make_station_model(const StationEvidence& station, std::vector<Setpoint> setpoints, TimeNs time_ns) {
+/// has the load that it approaches. With `common_bus_pu`, the lines end at a cascade's common bus with that voltage.
+StationModel make_station_model(const StationEvidence& station, std::vector<Setpoint> setpoints, TimeNs time_ns,
+                                std::optional<double> common_bus_pu = {}) {
   Scenario scenario{.seed = station.run.get_scenario().seed, .plant = resolve_biases(station.plant)};
   GridConfig& grid = scenario.plant.grid;
   const std::vector<SourceSegment> source_segments = list_source_segments(station);
@@ -150,6 +152,13 @@ StationModel make_station_model(const StationEvidence& station, std::vector<Setp
   }
   // The load flow needs a line, even if no machine is connected to it, or the station is an island.
   if (is_any_synchronised) grid.lines = list_lines_in_service(station, time_ns);
+  if (common_bus_pu) {
+    grid.voltage_pu = *common_bus_pu;
+    for (LineConfig& line : grid.lines) {
+      line.r_pu *= 1 - grid.shared_ratio;
+      line.x_pu *= 1 - grid.shared_ratio;
+    }
+  }
   if (grid.lines.empty()) grid.lines = {{.x_pu = kOpenLineReactancePu}};
   if (is_any_synchronised) apply_grid_faults(station, time_ns, scenario.plant);
   return {std::move(scenario), std::move(setpoints)};
@@ -170,12 +179,11 @@ StabilityResult probe_operating_point(StationModel model, TimeNs time_ns, bool h
   return {.time_ns = time_ns, .error = fmt::format("{}: {}", kNoEquilibriumText, error.what())};
 }
 
-constexpr double kFinalLoadBandPu = 0.02;
-
 /// Probes without limiters. At the end of the window it also probes with those that act or are going to, and judges the
-/// equilibrium itself.
-StabilityResult probe_station(const StationEvidence& station, const std::vector<Setpoint>& setpoints, TimeNs time_ns) {
-  const StationModel model = make_station_model(station, setpoints, time_ns);
+/// equilibrium itself. `assumes_equal_stations` is set if the model stands for a cascade whose stations act alike.
+StabilityResult probe_model(const StationEvidence& station, const StationModel& model,
+                            const std::vector<Setpoint>& setpoints, TimeNs time_ns, bool assumes_equal_stations) {
+  constexpr double kFinalLoadBandPu = 0.02;
   const PlantConfig& plant = model.scenario.plant;
   std::vector<Measurement> unlimited;
   StabilityResult result = probe_operating_point(model, time_ns, false, unlimited);
@@ -193,17 +201,33 @@ StabilityResult probe_station(const StationEvidence& station, const std::vector<
   // A winding may carry an overload until it is hot, so only a protection is judged after that.
   const std::vector<Measurement>& cold = is_overloaded ? unlimited : limited;
   for (const UnitId unit : get_unit_ids(station.layout)) {
-    // The model's stations act alike, so its equilibrium says less than the last rows do once the load is final.
-    const double load_change_pu = cold[unit].active_power_pu - read_machine_row(station, unit, time_ns).active_power_pu;
-    if (station.plant.station_count > 1 && std::abs(load_change_pu) <= kFinalLoadBandPu) continue;
     result.error = describe_steady_pickup(plant.units[unit], cold[unit]);
     if (result.error.empty()) result.error = describe_steady_pickup(plant.units[unit], limited[unit]);
-    if (result.error.empty()) result.error = describe_steady_error(plant.units[unit], cold[unit], setpoints[unit]);
+    // Once the load is final, the model with the measured common bus has the unit's error.
+    const double load_change_pu = cold[unit].active_power_pu - read_machine_row(station, unit, time_ns).active_power_pu;
+    if (result.error.empty() && (!assumes_equal_stations || std::abs(load_change_pu) > kFinalLoadBandPu))
+      result.error = describe_steady_error(plant.units[unit], cold[unit], setpoints[unit]);
     if (result.error.empty()) continue;
     result.unstable_units = {unit};
     break;
   }
   return result;
+}
+
+/// The other stations of a cascade can swing with this one or against it. The first gives it the grid of a single
+/// station, and the second holds the voltage of the common bus, so both are probed.
+StabilityResult probe_station(const StationEvidence& station, const std::vector<Setpoint>& setpoints, TimeNs time_ns) {
+  std::optional<CascadeVoltages> cascade;
+  if (station.run.get_scenario().station) {
+    std::vector<MachineObservation> rows;
+    for (const UnitId unit : get_unit_ids(station.layout)) rows.push_back(read_machine_row(station, unit, time_ns));
+    cascade = compute_cascade_voltages(station, rows, time_ns);
+  }
+  StabilityResult result =
+      probe_model(station, make_station_model(station, setpoints, time_ns), setpoints, time_ns, cascade.has_value());
+  if (!cascade || !result.unstable_units.empty() || !result.error.empty()) return result;
+  return probe_model(station, make_station_model(station, setpoints, time_ns, cascade->common_bus_pu), setpoints,
+                     time_ns, false);
 }
 
 /// Returns the open questions about the speed of the units that the grid does not hold at `time_ns`, which

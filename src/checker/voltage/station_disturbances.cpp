@@ -4,6 +4,8 @@
 
 #include "checker/limits.h"
 #include "checker/voltage/carried_trace.h"
+#include "checker/voltage/remote_stations.h"
+#include "config/unit_ids.h"
 #include "core/error.h"
 #include "physics/load_flow.h"
 #include "physics/station.h"
@@ -33,28 +35,26 @@ bool has_profile_change(const Scenario& scenario, TimeNs time_ns) {
          kMinCausePu;
 }
 
-double compute_switching_size_pu(double voltage_change_pu, double power_change_pu) {
-  return std::abs(voltage_change_pu) + kPowerWeight * std::abs(power_change_pu);
-}
-
 /// Returns the dip of the terminal voltage once the damper currents have decayed. The machine and the fault form a
 /// voltage divider, in which the machine's reactance grows by `transient_ratio`.
 double compute_transient_dip_pu(double subtransient_dip_pu, double transient_ratio) {
   return transient_ratio * subtransient_dip_pu / (1 + (transient_ratio - 1) * subtransient_dip_pu);
 }
 
-/// Returns whether the rows of every unit, before and after a switching at `time_ns`, differ by less than kMinCausePu.
-bool is_negligible_switching(const StationEvidence& station, TimeNs time_ns) {
-  const TimeInterval interval{time_ns - station.cycle_ns, time_ns + station.cycle_ns};
-  if (interval.start_ns < station.window.start_ns || interval.end_ns > station.window.end_ns) return false;
-  return std::ranges::all_of(std::views::iota(0, int{station.layout.unit_count}), [&](int unit) {
-    std::vector<MachineObservation> rows;
-    visit_rows<MachineObservation>(station.history, unit, interval,
-                                   [&](TimeNs, const auto& row) { rows.push_back(row); });
-    return rows.size() > 1 &&
-           compute_switching_size_pu(rows.back().voltage_pu - rows.front().voltage_pu,
-                                     rows.back().active_power_pu - rows.front().active_power_pu) < kMinCausePu;
-  });
+/// Returns whether a fault, a line or a breaker changes before the first row of some unit.
+bool has_initial_switching(const StationEvidence& station, std::span<const MachineTrace> traces) {
+  const auto is_initial = [&](const Event& event, TimeNs start_ns) {
+    return is_grid_event(event.type) && event.type != EventType::kGridVoltage && start_ns < station.cycle_ns;
+  };
+  const std::optional<CascadeStation>& cascade = station.run.get_scenario().station;
+  return station.window.start_ns == 0 &&
+         (std::ranges::any_of(station.faults.get_spans(),
+                              [&](const EventSpan& span) { return is_initial(*span.event, span.interval.start_ns); }) ||
+          (cascade && std::ranges::any_of(cascade->remote_events,
+                                          [&](const Event& event) { return is_initial(event, event.start_ns); })) ||
+          std::ranges::any_of(traces, [&](const MachineTrace& trace) {
+            return !trace.breaker_changes_ns.empty() && trace.breaker_changes_ns.front() < 2 * station.cycle_ns - 1;
+          }));
 }
 
 /// Returns the largest MachineTrace::thermal_deviations_pct of any unit within the last kControlLossSettlingNs. A unit
@@ -140,23 +140,16 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       start_ns_(station.window.start_ns),
       rating_ratios_(compute_rating_ratios(station.plant)),
       total_widths_pu_(traces.front().widths_pu.size()),
-      thermal_allowances_pct_(compute_thermal_allowances_pct(traces, start_ns_)) {
+      thermal_allowances_pct_(compute_thermal_allowances_pct(traces, start_ns_)),
+      earlier_negligible_faults_(find_carried_times(station, 0, TraceInterval::Kind::kNegligibleFault)) {
+  if (has_initial_switching(station, traces)) {
+    initial_rows = compute_initial_rows(station.run.get_scenario(), traces);
+    has_unmeasured_switching = initial_rows.empty();
+  }
   IntervalSet causes;
-  IntervalSet negligible_causes;
-  const bool has_twin_failure =
-      std::ranges::any_of(traces, [](const MachineTrace& trace) { return !trace.twin_failures_ns.empty(); });
-  for (const EventSpan& span : station.faults.get_spans()) {
-    // Causes explain only the twin's failures. A load rejection always counts, through the change of its breaker.
-    const bool is_negligible =
-        has_twin_failure && is_grid_event(span.event->type) && is_negligible_switching(station, span.interval.start_ns);
-    add_event(span, station.cycle_ns, is_negligible ? negligible_causes : causes);
-  }
-  if (const std::optional<CascadeStation>& cascade = station.run.get_scenario().station) {
-    // Another station's machines respond in the next exchange.
-    const TimeNs duration_ns = from_ms(station.plant.grid.exchange_interval_ms) + 2 * station.cycle_ns;
-    for (const Event& event : cascade->remote_events)
-      add_event({&event, {event.start_ns, event.start_ns + event.duration_ns}}, duration_ns, causes);
-  }
+  for (const EventSpan& span : station.faults.get_spans()) add_event(station, span, station.cycle_ns);
+  add_remote_stations(station, causes);
+  causes |= large_switchings | grid_faults;
   GridSourceCursor source(station.run.get_scenario());
   for (std::size_t index = 1; index < source_segments.size(); ++index) {
     const SourceSegment& segment = source_segments[index];
@@ -178,16 +171,12 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
       switchings.add({time_ns - station.cycle_ns + 1, time_ns + station.cycle_ns});
       if (time_ns < trace.trip_ns) causes.add({time_ns, time_ns + 1});
     }
-    causes |= trace.large_setpoint_changes | trace.remote_failure_times | trace.remote_displacements;
+    causes |= trace.large_setpoint_changes | trace.remote_displacements;
     twin_diverged |= trace.diverged | trace.displaced;
     twin_diverged.add({trace.twin_lost_ns, kNever});
     std::ranges::transform(
         total_widths_pu_, trace.widths_pu, total_widths_pu_.begin(),
         [&](double total_pu, double width_pu) { return total_pu + rating_ratios_[unit] * width_pu; });
-  }
-  if (start_ns_ == 0 && switchings.overlaps({0, station.cycle_ns})) {
-    initial_rows = compute_initial_rows(station.run.get_scenario(), traces);
-    has_unmeasured_switching = initial_rows.empty();
   }
   causes = causes.widen(0, kFailureWindowNs) | profile_causes;
   // The twin has the plant's control law, so it also shares a failure that needs no cause.
@@ -202,17 +191,102 @@ StationDisturbances::StationDisturbances(const StationEvidence& station, std::sp
   explain_failures(station, causes - unstable_before_cause);
 }
 
-void StationDisturbances::add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes) {
+bool StationDisturbances::is_negligible(const StationEvidence& station, TimeInterval interval) const {
+  const bool is_initial = interval.start_ns < station.window.start_ns;
+  if ((is_initial && initial_rows.empty()) || interval.end_ns > station.window.end_ns) return false;
+  interval.start_ns = std::max(interval.start_ns, station.window.start_ns);
+  return std::ranges::all_of(get_unit_ids(station.layout), [&](UnitId unit) {
+    std::vector<MachineObservation> rows;
+    if (is_initial) rows.push_back(initial_rows[unit]);
+    visit_rows<MachineObservation>(station.history, unit, interval,
+                                   [&](TimeNs, const auto& row) { rows.push_back(row); });
+    const auto get_range_pu = [&](auto member) {
+      const auto [lowest, highest] = std::ranges::minmax(rows, {}, member);
+      return highest.*member - lowest.*member;
+    };
+    return rows.size() > 1 &&
+           compute_switching_size_pu(get_range_pu(&MachineObservation::voltage_pu),
+                                     get_range_pu(&MachineObservation::active_power_pu)) < kMinCausePu;
+  });
+}
+
+void StationDisturbances::add_event(const StationEvidence& station, const EventSpan& span,
+                                    TimeNs switching_duration_ns) {
   const auto& [event, interval] = span;
   if (!is_grid_event(event->type) || event->type == EventType::kGridVoltage) return;
-  for (const TimeNs time_ns : {interval.start_ns, interval.end_ns}) {
-    if (time_ns >= kNever) continue;
-    switchings.add({time_ns, time_ns + switching_duration_ns});
-    causes.add({time_ns, time_ns + 1});
+  const auto add_switching = [&](TimeNs time_ns, bool is_small) {
+    if (time_ns >= kNever) return;
+    switchings.add({time_ns, time_ns + (is_small ? station.cycle_ns : switching_duration_ns)});
+    if (!is_small) large_switchings.add({time_ns, time_ns + 1});
+  };
+  const auto is_negligible_at = [&](TimeNs time_ns) {
+    return time_ns < kNever && is_negligible(station, {time_ns - station.cycle_ns, time_ns + station.cycle_ns});
+  };
+  if (event->type != EventType::kGridFault) {
+    for (const TimeNs time_ns : {interval.start_ns, interval.end_ns}) add_switching(time_ns, is_negligible_at(time_ns));
+    return;
   }
-  if (event->type != EventType::kGridFault) return;
-  grid_faults.add(interval);
-  causes.add(interval);
+  const bool is_small = is_negligible_at(interval.start_ns) || earlier_negligible_faults_.contains(interval.start_ns);
+  for (const TimeNs time_ns : {interval.start_ns, interval.end_ns}) add_switching(time_ns, is_small);
+  if (!is_small) {
+    grid_faults.add(interval);
+  } else if (interval.end_ns >= start_ns_) {
+    negligible_faults.add({interval.start_ns, interval.start_ns + 1});
+  }
+}
+
+void StationDisturbances::add_remote_stations(const StationEvidence& station, IntervalSet& causes) {
+  const Scenario& scenario = station.run.get_scenario();
+  remote_changes_pu_.resize(total_widths_pu_.size());
+  if (!scenario.station) return;
+  // Another station's machines respond in the next exchange.
+  const TimeNs response_ns = from_ms(station.plant.grid.exchange_interval_ms) + 2 * station.cycle_ns;
+  TimeNs first_closing_ns = kNever;
+  for (const Event& event : scenario.station->remote_events) {
+    const TimeNs end_ns = event.start_ns + event.duration_ns;
+    if (event.type != EventType::kLoadRejection) {
+      add_event(station, {&event, {event.start_ns, end_ns}}, response_ns);
+      continue;
+    }
+    const TimeInterval interval{get_remote_breaker_time_ns(station.plant, event.start_ns),
+                                get_remote_breaker_time_ns(station.plant, end_ns)};
+    add_event(station, {&event, interval}, station.cycle_ns);
+    first_closing_ns = std::min(first_closing_ns, interval.end_ns);
+  }
+  // The station's own trip must not pass for its cause.
+  const TimeNs trip_ns = std::ranges::min_element(traces, {}, &MachineTrace::trip_ns)->trip_ns - station.cycle_ns;
+  IntervalSet own_switchings;
+  for (const MachineTrace& trace : traces) {
+    // The breaker of a de-excited unit closes only after its soft start, at a time that no event has.
+    for (const TimeNs time_ns : trace.exchange_steps_ns) {
+      if (time_ns < first_closing_ns) continue;
+      const TimeNs exchange_ns = time_ns - time_ns % station.cycle_ns;
+      switchings.add({exchange_ns, exchange_ns + station.cycle_ns});
+      if (time_ns < trip_ns) causes.add({exchange_ns, exchange_ns + 1});
+    }
+    for (const TimeNs time_ns : trace.breaker_changes_ns) own_switchings.add({time_ns - station.cycle_ns, time_ns + 1});
+  }
+  for (const TimeInterval& report : traces.front().remote_failure_times) {
+    // A rotor needs less than this to slip, and the exchange after the report has the opened breaker of a trip.
+    constexpr TimeNs kSlipDurationNs = kSecond;
+    const TimeNs end_ns = std::min(report.end_ns + response_ns, report.start_ns < trip_ns ? trip_ns : kNever);
+    if (!is_negligible(station, {std::max<TimeNs>(report.start_ns - kSlipDurationNs, 0), end_ns}))
+      remote_failures.add(report);
+  }
+  GridSourceCursor source(scenario);
+  remote_changes_pu_ = compute_remote_changes_pu(
+      station, traces, (causes | large_switchings | grid_faults).widen(0, response_ns) | own_switchings,
+      [&](TimeNs time_ns) {
+        const auto next = std::ranges::upper_bound(source_segments, time_ns, {}, &SourceSegment::start_ns);
+        return std::prev(next)->get_voltage_pu(time_ns, source.read_source(time_ns).voltage_pu);
+      });
+  causes |= remote_failures;
+  for (std::size_t index = 0; index < remote_changes_pu_.size(); ++index) {
+    const double previous_pu = index > 0 ? remote_changes_pu_[index - 1] : 0;
+    const TimeNs time_ns = start_ns_ + static_cast<TimeNs>(index) * kWidthIntervalNs;
+    if (remote_changes_pu_[index] >= std::max(kMinCausePu, previous_pu) && time_ns + kWidthIntervalNs < trip_ns)
+      causes.add({time_ns, time_ns + kWidthIntervalNs});
+  }
 }
 
 void StationDisturbances::explain_failures(const StationEvidence& station, const IntervalSet& causes) {
@@ -270,11 +344,12 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
       minimum_pu_(
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
       allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0),
-      failures_(disturbances.traces[unit].remote_failures),
       source_cursor_(station.run.get_scenario()),
       earlier_state_(find_trace_state(station, unit)) {
   if (station.carried != nullptr && unit < station.carried->voltage_states.size())
     earlier_voltage_state_ = &station.carried->voltage_states[unit];
+  std::ranges::copy_if(disturbances.traces[unit].remote_failures, std::back_inserter(failures_),
+                       [&](const Episode& episode) { return disturbances.remote_failures.overlaps(episode.interval); });
   for (const MachineTrace& trace : disturbances.traces)
     failures_.insert(failures_.end(), trace.failures.begin(), trace.failures.end());
   if (!disturbances.initial_rows.empty()) previous_row_ = disturbances.initial_rows[unit];

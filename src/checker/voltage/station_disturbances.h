@@ -42,11 +42,22 @@ struct StationDisturbances {
   [[nodiscard]] double get_thermal_allowance_pct(TimeNs time_ns) const {
     return thermal_allowances_pct_[(time_ns - start_ns_) / kWidthIntervalNs];
   }
+  /// Returns what is left of the changes of the common bus's voltage that the other stations of a cascade have caused.
+  [[nodiscard]] double get_remote_change_pu(TimeNs time_ns) const {
+    return remote_changes_pu_[(time_ns - start_ns_) / kWidthIntervalNs];
+  }
 
   std::span<const MachineTrace> traces;
   /// Holds the first row after each change of a fault, a line or a breaker.
   IntervalSet switchings;
+  /// The instants of the grid events' switchings that changed some unit by kMinCausePu, or whose size is unknown.
+  IntervalSet large_switchings;
+  /// Without those whose start changed no unit by kMinCausePu.
   IntervalSet grid_faults;
+  /// The first instant of each of those that lasts into the window.
+  IntervalSet negligible_faults;
+  /// The reports of other stations' trips and pole slips around which some unit changed by kMinCausePu.
+  IntervalSet remote_failures;
   /// Each unit's state before time 0, if a switching precedes the first row and the load flow has a solution.
   std::vector<MachineObservation> initial_rows;
   /// That load flow has no solution, so the size of the switching is unknown.
@@ -59,13 +70,19 @@ struct StationDisturbances {
   IntervalSet unstable_before_cause;
 
  private:
-  void add_event(const EventSpan& span, TimeNs switching_duration_ns, IntervalSet& causes);
+  /// Returns whether the rows in `interval` show that no unit changed by kMinCausePu.
+  [[nodiscard]] bool is_negligible(const StationEvidence& station, TimeInterval interval) const;
+  void add_event(const StationEvidence& station, const EventSpan& span, TimeNs switching_duration_ns);
+  /// Adds the other stations' events, and to `causes` what else they did that is not negligible.
+  void add_remote_stations(const StationEvidence& station, IntervalSet& causes);
   void explain_failures(const StationEvidence& station, const IntervalSet& causes);
 
   TimeNs start_ns_;
   std::vector<double> rating_ratios_;
   std::vector<double> total_widths_pu_;
   std::vector<double> thermal_allowances_pct_;
+  IntervalSet earlier_negligible_faults_;
+  std::vector<double> remote_changes_pu_;
   /// Indexed by UnitId.
   std::vector<IntervalSet> explained_times_;
 };

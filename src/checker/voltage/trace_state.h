@@ -62,6 +62,8 @@ struct TraceInterval {
     kBusDisplacement,
     /// A trip, pole slip or overspeed that is `outside`.
     kExplainedFailure,
+    /// The start of one of the station's StationDisturbances::negligible_faults, in unit 0.
+    kNegligibleFault,
   };
 
   TimeInterval interval;

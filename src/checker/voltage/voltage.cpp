@@ -28,6 +28,8 @@ constexpr double kFieldVoltagePerVoltage = 400;
 constexpr double kSteadyTwinSpanRatio = 0.25;
 /// A unit must have settled in this last part of the run.
 constexpr TimeNs kFinalIntervalNs = kSecond;
+/// The first swing after a switching reaches its highest speed within this time.
+constexpr TimeNs kSwingOnsetNs = 500 * kMillisecond;
 /// Noise makes a limiter release its hold for single cycles.
 constexpr TimeNs kLimiterGapNs = 100 * kMillisecond;
 /// The field ceiling counts as a limit if the command stays on it for this long, which a limit cycle does not.
@@ -67,7 +69,7 @@ class VoltageChecker {
         in_service_ns_(assessment.in_service_ns),
         envelope_(make_setpoint_envelope(evidence, trace_)),
         allowance_(evidence.station, disturbances, evidence.unit),
-        limits_(find_limit_times(evidence, trace_.stateless)),
+        limits_(find_limit_times(evidence, trace_.stateless, trace_.bridge_holds)),
         earlier_state_(find_carried_voltage_state(evidence)),
         earlier_trace_(find_trace_state(evidence.station, evidence.unit)),
         metrics_(assessment.metrics),
@@ -101,7 +103,8 @@ class VoltageChecker {
     const double neighbours_pu = disturbances_.get_neighbour_width_pu(evidence_.unit, time_ns);
     // A field-current regulator does not oppose a change of the bus voltage.
     const double allowance_pu =
-        grid_pu + (sample.is_field_current_mode ? neighbours_pu : compute_overshoot_pu(sample.width_pu, neighbours_pu));
+        grid_pu + (sample.is_field_current_mode ? neighbours_pu + disturbances_.get_remote_change_pu(time_ns)
+                                                : compute_overshoot_pu(sample.width_pu, neighbours_pu));
     add_voltage_limits(time_ns, row, sample, allowance_pu);
     if (row.trip_mask != 0) {
       // In a mode without a voltage setpoint, the worst error would otherwise hide that the voltage has collapsed.
@@ -187,6 +190,11 @@ class VoltageChecker {
         noise_pu);
   }
 
+  [[nodiscard]] std::string_view describe_bridge_hold(TimeNs time_ns) const {
+    return trace_.bridge_holds.contains(time_ns) ? "; the bridges get no valid command in time, and hold an old one"
+                                                 : "";
+  }
+
   /// Returns the index in kLimits of a limit that acts, and that can hold the unit on its side of the setpoint.
   [[nodiscard]] std::optional<std::size_t> find_limit(TimeNs time_ns, const EnvelopeSample& sample, double grid_pu,
                                                       bool is_below) const {
@@ -200,8 +208,10 @@ class VoltageChecker {
 
   /// Returns nullopt unless faults beyond the premise explain a breach, and otherwise the end of its message.
   [[nodiscard]] std::optional<std::string> find_fault_cause(TimeNs time_ns, double deviation_pct) const {
-    if (trace_.displaced.contains(time_ns)) return "";
-    for (std::size_t unit = 0; unit < disturbances_.traces.size(); ++unit) {
+    // Without orders a unit regulates its voltage by itself, so the faults of the gateways explain nothing.
+    const bool is_holding = joint_control_.is_holding_without_order(evidence_.unit, time_ns);
+    if (!is_holding && trace_.displaced.contains(time_ns)) return "";
+    for (std::size_t unit = 0; unit < disturbances_.traces.size() && !is_holding; ++unit) {
       for (const auto& [interval, max_deviation_pct] : disturbances_.traces[unit].bus_displacements) {
         if (unit != evidence_.unit && interval.contains(time_ns) && deviation_pct <= max_deviation_pct)
           return fmt::format("; {}, which was beyond its premise, moved the common bus", get_unit_name(unit));
@@ -242,12 +252,12 @@ class VoltageChecker {
     }
     log_.add_breach({kOutOfBand, kNoNode, cycle, fault_cause.has_value()},
                     "{} {:.4f} pu is further from the {} {:.4f} pu than the recent setpoint changes and grid "
-                    "events explain{}{}",
+                    "events explain{}{}{}",
                     quantity.name, quantity.value_pu, sample.get_setpoint_name(), quantity.setpoint_pu,
                     cycle.start_ns < trace_.twin_stop_ns
                         ? fmt::format("; the voltage is {:.3f}% from the twin's", deviation_pct)
                         : "",
-                    fault_cause.value_or(""));
+                    describe_bridge_hold(cycle.start_ns), fault_cause.value_or(""));
   }
 
   void add_twin_breach(TimeInterval cycle, const MachineObservation& row, double grid_pu, double deviation_pct) {
@@ -363,6 +373,10 @@ class VoltageChecker {
                !is_quantity_unsettled_) {
       unsettled_message_ = fmt::format("at {:.0f} ms the rotor still swings by more than {}% of its speed",
                                        to_ms(time_ns), 100 * kSpeedBandPu);
+    } else if (const TimeNs end_ns = evidence_.station.window.end_ns;
+               row.breaker_closed != 0 && unsettled_message_.empty() && time_ns >= end_ns - evidence_.cycle_ns &&
+               disturbances_.large_switchings.overlaps({end_ns - kSwingOnsetNs, time_ns + 1})) {
+      unsettled_message_ = "the run ends before the rotor has answered the last switching in the grid";
     }
   }
 
@@ -415,17 +429,23 @@ bool is_settling(const UnitEvidence& evidence, const StationDisturbances& distur
 
 }  // namespace
 
-std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless) {
+std::vector<IntervalSet> find_limit_times(const UnitEvidence& evidence, const IntervalSet& stateless,
+                                          const IntervalSet& bridge_holds) {
+  // A controller whose commands reach no bridge runs into its limits, which then do not hold the machine.
+  IntervalSet open_loop;
+  for (const TimeInterval& hold : bridge_holds) {
+    if (hold.get_duration_ns() >= kLimiterGapNs) open_loop.add(hold);
+  }
   std::vector<IntervalSet> limits;
   for (std::size_t index = 0; index < kLimiterCount; ++index) {
     IntervalSet& times = limits.emplace_back();
     for (const ControllerTrace& trace : evidence.controllers)
-      times |= (trace.limiting[index] - evidence.get_unhealthy(trace.node)).widen(0, kLimiterGapNs);
+      times |= (trace.limiting[index] - evidence.get_unhealthy(trace.node) - open_loop).widen(0, kLimiterGapNs);
   }
   for (const auto saturated : {&ControllerTrace::at_vrmax, &ControllerTrace::at_vrmin}) {
     IntervalSet& times = limits.emplace_back();
     for (const ControllerTrace& trace : evidence.controllers) {
-      for (const TimeInterval& interval : trace.*saturated - evidence.get_unhealthy(trace.node)) {
+      for (const TimeInterval& interval : trace.*saturated - evidence.get_unhealthy(trace.node) - open_loop) {
         if (interval.get_duration_ns() >= kMinCeilingNs)
           times.add({interval.start_ns, interval.end_ns + kLimiterGapNs});
       }
