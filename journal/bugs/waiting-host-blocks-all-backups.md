@@ -1,8 +1,7 @@
-# A host that waits for the others blocks every host's backup
+# A host that waited for the others blocked every host's backup
 
-**Open.** No fix was tried.
-
-- **Found by** the model that tested the last fixes of volumes, backups and waiting writes. After `down`, one host starts alone, and `backup` fails on all three. 0.4.0 wrote it on the two stopped ones.
-- **Cause,** by reading. A host that answers counts as a running plant.
-- **Possible fix.** Have it answer with its run's number.
-- **Test,** expected to fail: `test_waiting_host_blocks_all_backups.py` in `tests/known_bugs`.
+- **Found by** the model that tested the last fixes of volumes, backups and waiting writes. After `down`, one host started alone, and `backup` failed on all three. 0.4.0 wrote it on the two stopped ones.
+- **Cause.** A host that answered counted as a running plant.
+- **Fix.** A host answers with the number of the latest run in its directory, and only a later one than the stopped host's prevents the backup. That also replaces the wait of 10 s for hosts of the same `down`.
+- **Cost.** None.
+- **Test:** `test_host_that_waits_for_a_majority_prevents_no_other_backup` in `test_backup_content.py`.

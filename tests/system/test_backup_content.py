@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from distributed_clients import stop_plant
-from distributed_plant import SHARES_WITHOUT_RACKS, prepare_hosts
+from distributed_plant import SHARES_WITHOUT_RACKS, prepare_hosts, read_log
 from file_faults import run_with_file_faults
 from namespaces import require_namespace
 from program import PROGRAM, run_peerex, wait_until
@@ -233,6 +233,16 @@ def test_stopped_host_refuses_a_backup_while_the_others_run_and_otherwise_dates_
         run_peerex("fault", "crash", "gateway*", "--directory", "a")
         error = run_peerex("backup", "second.tar.zst", "--directory", "c", expected_status=2).stderr
         assert "the plant is running at" in error and not Path("second.tar.zst").exists()
+
+
+def test_host_that_waits_for_a_majority_prevents_no_other_backup():
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.plant_arguments = TINY_PLANT
+        start_all_hosts(hosts)
+        stop_plant(hosts)
+        hosts.start_hosts("c")
+        wait_until(lambda: read_log("c").count("is running in") == 2, TIMEOUT_S)
+        run_peerex("backup", "plant.tar.zst", "--directory", "a")
 
 
 @pytest.mark.parametrize("has_same_key", [True, False])

@@ -87,6 +87,18 @@ def test_clients_lose_nothing_while_the_majority_of_the_hosts_is_replaced(hosts)
     assert connect_clients(hosts, "d").wait_for_document("units/u02/setpoint")["value_pu"] == 1.002
 
 
+def test_stopped_founder_refuses_a_backup_while_added_hosts_run_the_plant(hosts):
+    for name, members in (("d", "abcd"), ("e", "abcde")):
+        add_host(hosts, name)
+        hosts.start_hosts(name)
+        wait_for_members(hosts, members)
+    stop_plant(hosts)
+    hosts.start_hosts(*"bde")
+    hosts.wait_for_status("d", lambda status: status["run"]["number"] == 2)
+    hosts.kill_host("b")
+    assert "the plant is running at" in change_hosts("backup", "plant.tar.zst", expected_status=2)
+
+
 def test_unsafe_changes_are_refused_and_a_removed_host_returns_only_when_added(hosts):
     def refuse_change(*arguments):
         return change_hosts(*arguments, expected_status=2)

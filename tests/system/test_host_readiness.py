@@ -133,6 +133,24 @@ def test_breach_that_no_down_has_received_is_reported_by_the_next():
         assert stop_next_run(hosts) == 1
 
 
+def test_host_that_exits_with_the_verdict_of_the_others_refuses_a_backup():
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts, ExitStack() as stack:
+        start_plant_with_breach(hosts)
+        for _ in range(2):
+            start_next_run(hosts, "a")
+        with start_host_without_checkpoint(hosts, "c", "a"):
+            down = stack.enter_context(start_peerex("down", "--directory", "a"))
+            wait_until(lambda: all(read_runs(name)[0]["has_finished"] for name in "ab"), TIMEOUT_S)
+            # The report of the others' verdict reaches host c meanwhile.
+            with pytest.raises(subprocess.TimeoutExpired):
+                hosts.processes["b"].wait(2)
+            for name in "ab":
+                hosts.kill_host(name)
+        wait_for_exit(down, 3)
+        assert hosts.processes["c"].wait(TIMEOUT_S) == 0
+        assert "may lack" in run_peerex("backup", "c.tar.zst", "--directory", "c", expected_status=2).stderr
+
+
 def test_breach_of_an_interrupted_down_is_reported_by_the_next():
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
         start_plant_with_breach(hosts)

@@ -226,7 +226,7 @@ class HostNetwork::Endpoint {
     }
     for (Handshake& handshake : handshakes_) {
       if (const std::optional<ByteView> message = handshake.connection->receive_message(0)) {
-        if (message->size() == 1) handshake.connection->send_message(get_bytes(plant_identifier_));
+        if (message->size() == 1) handshake.connection->send_message(get_bytes(plant_status_));
         if (message->size() == sizeof(Hello)) handle_hello(load_value<Hello>(message->data()), handshake);
         handshake.connection.reset();
       } else if (handshake.connection->has_protocol_error()) {
@@ -319,7 +319,7 @@ class HostNetwork::Endpoint {
   HostSet has_mismatch_;
   std::map<HostId, TimeNs> first_mismatch_ns_;
   HostPhase phase_ = HostPhase::kStarting;
-  std::uint64_t plant_identifier_ = 0;
+  PlantStatus plant_status_;
   bool has_failed_handshake_ = false;
   std::list<Handshake> handshakes_;
   std::map<HostStreamId, Stream> streams_;
@@ -383,9 +383,9 @@ void HostNetwork::set_phase(HostPhase phase) {
   endpoint_->phase_ = phase;
 }
 
-void HostNetwork::set_plant_identifier(std::uint64_t identifier) {
+void HostNetwork::set_plant_status(const PlantStatus& status) {
   const Lock lock(endpoint_->mutex_);
-  endpoint_->plant_identifier_ = identifier;
+  endpoint_->plant_status_ = status;
 }
 
 HostSessionId HostNetwork::wait_for_session(HostId peer) {

@@ -9,6 +9,14 @@
 
 namespace peerex {
 
+/// What a host tells the backup of a stopped one.
+struct PlantStatus {
+  /// SharedState::identifier, or 0 if the host has joined no plant.
+  std::uint64_t identifier = 0;
+  /// The latest run of which the host has files, or 0.
+  std::uint64_t run_number = 0;
+};
+
 /// The protocols that share a host's port.
 enum class HostProtocol : std::uint16_t {
   kNodeCommands,
@@ -117,9 +125,8 @@ class HostNetwork {
   [[nodiscard]] RejectedDatagramCounts get_rejected_counts() const;
 
   void set_phase(HostPhase phase);
-  /// Sets the reply to a connection whose first message has one byte, which any holder of the key can send. Initially
-  /// 0.
-  void set_plant_identifier(std::uint64_t identifier);
+  /// Sets the reply to a connection whose first message has one byte, which any holder of the key can send.
+  void set_plant_status(const PlantStatus& status);
 
   /// Names the peer on standard error every few seconds. Throws InputError if the peer runs something else, and
   /// otherwise after its exit or the shutdown timeout.

@@ -9,6 +9,7 @@
 #include "operator/distributed/disk_repair.h"
 #include "operator/distributed/legacy_share.h"
 #include "operator/distributed/peer_watcher.h"
+#include "operator/distributed/plant_status.h"
 #include "operator/distributed/station_replica.h"
 #include "operator/distributed/stop_coordinator.h"
 #include "operator/runner/cycle_marker.h"
@@ -78,7 +79,6 @@ class PlantHost {
              .on_join =
                  [this](const SharedState& state) {
                    monitor_.update_report([&](ReplicaReport& report) { report.plant_identifier = state.identifier; });
-                   network_.set_plant_identifier(state.identifier);
                  }}),
         router_(host.get_control_listener(), network_, replication_, monitor_,
                 host.get_front_end_options().log_timeout->count()),
@@ -86,6 +86,7 @@ class PlantHost {
 
   /// Returns the verdict since `up` once the plant has stopped, or nullopt if only this host has.
   std::optional<Verdict> run_until_stopped(const ReadyFunction& on_ready) {
+    network_.set_plant_status(read_plant_status(directory_));
     network_.enable_connection_requests();
     const std::jthread peer_monitor(std::bind_front(&PlantHost::monitor_peers, this, on_ready));
     try {
@@ -110,6 +111,8 @@ class PlantHost {
     }
     return finished_run_->verdict;
   }
+
+  [[nodiscard]] bool has_finished_run() const { return finished_run_.has_value(); }
 
  private:
   /// Returns false after `timeout_ns`.
@@ -367,6 +370,7 @@ class PlantHost {
     if (std::exchange(start_index_, start.log_index) != start.log_index) start_rack(start.scenario);
     is_replica_running_ = true;
     router_.set_run_number(start.number);
+    network_.set_plant_status({read_shared_state(directory_).identifier, start.number});
     monitor_.update_report([&](ReplicaReport& report) {
       report.replica_start_index = report.progress_start_index = start.log_index;
       report.progress = {};
@@ -532,13 +536,17 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
   const DiskWatchdog watchdog(host.get_directory().get_state_directory() / "disk_probe", kSecond,
                               DiskWatchdog::get_min_timeout_ns(host.get_placement().failure_timeout_ns));
   repair_checkpoint(host.get_directory());
-  const std::optional<Verdict> verdict = PlantHost(host, options, max_event_count, run).run_until_stopped(on_ready);
+  std::optional<PlantHost> plant_host(std::in_place, host, options, max_event_count, run);
+  const std::optional<Verdict> verdict = plant_host->run_until_stopped(on_ready);
+  // A host that only has its peers' verdict lacks their data too.
+  const bool has_stopped_alone = !plant_host->has_finished_run();
+  plant_host.reset();
   const std::string text = verdict ? fmt::format("Verdict since `up`: {}\n", get_name(*verdict))
                                    : fmt::format("Only host {} has stopped; other hosts may still run the plant.\n",
                                                  host.get_placement().hosts[host.get_own_id()].name);
   fmt::print("{}", text);
   const int exit_status = get_exit_status(verdict.value_or(Verdict::kNoVerdict));
-  host.record_exit(exit_status, text, !verdict);
+  host.record_exit(exit_status, text, has_stopped_alone);
   return exit_status;
 } catch (const ForeignShareError& error) {
   // With the other hosts' agreement and log, the directory's own plant would refuse it.

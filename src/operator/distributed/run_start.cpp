@@ -173,6 +173,14 @@ std::optional<RunEnd> read_run_end(const PlantDirectory& directory) {
   return end;
 }
 
+std::uint64_t read_run_number(const PlantDirectory& directory) try {
+  const std::optional<RunEnd> end = read_run_end(directory);
+  return end ? end->number : read_document(get_start_path(directory)).at("number").get<std::uint64_t>();
+} catch (const std::exception&) {
+  // A host restores these files from its checkpoint.
+  return 0;
+}
+
 void write_run_end(const PlantDirectory& directory, const RunEnd& end) {
   const fs::path nodes_path = directory.get_path() / "nodes";
   const FileTree tree = list_tree(nodes_path);

@@ -39,6 +39,8 @@ struct RunEnd {
 [[nodiscard]] bool has_replicated_run(const PlantDirectory& directory);
 /// Returns nullopt if the directory has a run in progress.
 [[nodiscard]] std::optional<RunEnd> read_run_end(const PlantDirectory& directory);
+/// Returns the number of the run that the directory has ended or has in progress, or 0 if that is unknown.
+[[nodiscard]] std::uint64_t read_run_number(const PlantDirectory& directory);
 /// First syncs the nodes' disks and all else that the next run inherits.
 void write_run_end(const PlantDirectory& directory, const RunEnd& end);
 
