@@ -30,6 +30,29 @@ A return uses cycles again. Record names and setpoint versions derive from the c
 
 The cost is one history for each return, until the user deletes it. On several hosts a return would also have to be an entry of the log, and every host would need the snapshot. That was not built.
 
+## A live backup without a stored checkpoint
+
+The first design stored a checkpoint, and so a second copy of every record on the plant's disk.
+
+| Option | Why not |
+|---|---|
+| Refuse the backup if that copy does not fit | A plant whose disk is half full of records could never be backed up while it runs |
+| Hard links to the records | Impossible for an archive on its own volume |
+| Write the backup while the disks are read | A crash of a node waits for that reading, and so would wait for the backup's disk |
+| **Read the records a second time, and keep those that are deleted meanwhile in memory** | Chosen for one machine: `LiveContentStore`. Several hosts have the copy anyway, for their periodic checkpoints |
+
+The options that lost fail a requirement, so they were not built.
+
+## Snapshots of another build
+
+| Option | Why not |
+|---|---|
+| Migrate each section | Every change of a node's memory would need a migration, for ever |
+| Start from the snapshot's disks | It has all data, but neither the faults nor the machines' state. It is the fallback |
+| **Compute the run again from its inputs, and compare its setpoints and records with the snapshot's disks** | Chosen. It reads only the list of files, the acknowledgements and the events |
+
+A snapshot now stores `replay.toml` as `events.toml`. Release 0.4.0 has the same text at the end of the section `simulation`, where the migration finds it by its sizes.
+
 ## What failed
 
 A stored scenario does not say whether its run began on used disks: the parser derives that from `initial_state`. The same omission made the second run of a replicated plant start on new disks.

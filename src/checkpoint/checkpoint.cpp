@@ -6,7 +6,7 @@ namespace peerex {
 
 SavedFile save_file(std::string path, ByteView content, ContentStore& contents) {
   SavedFile file{std::move(path), content.size(), compute_content_id(content)};
-  if (file.is_inline()) {
+  if (file.size <= (is_record_path(file.path) ? SavedFile::kMaxInlineRecordBytes : SavedFile::kMaxInlineBytes)) {
     file.content.assign(content.begin(), content.end());
   } else {
     contents.add_content(file.id, content);

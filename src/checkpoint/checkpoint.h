@@ -12,6 +12,8 @@ namespace peerex {
 struct SavedFile {
   /// A larger content is in the ContentStore.
   static constexpr std::size_t kMaxInlineBytes = 64 << 10;
+  /// An archive has up to 262,144 records, which must not add up to the limit of a checkpoint's size.
+  static constexpr std::size_t kMaxInlineRecordBytes = 2 << 10;
 
   /// Relative to the node's data directory.
   std::string path;
@@ -20,12 +22,15 @@ struct SavedFile {
   /// Empty unless is_inline().
   StateBytes content;
 
-  [[nodiscard]] bool is_inline() const { return size <= kMaxInlineBytes; }
+  [[nodiscard]] bool is_inline() const { return content.size() == size; }
 };
 
 using SavedFiles = std::vector<SavedFile>;
 /// Indexed by NodeId. Real files are read while the plant runs on. get() waits for that, and rethrows its error.
 using SavedDisks = std::shared_future<std::vector<SavedFiles>>;
+
+/// Returns whether a node's file belongs to a complete record. Such a file can be deleted or replaced, but not changed.
+[[nodiscard]] inline bool is_record_path(std::string_view path) { return path.starts_with("records/"); }
 
 [[nodiscard]] SavedFile save_file(std::string path, ByteView content, ContentStore& contents);
 /// Throws StateError if the content is missing or damaged.

@@ -61,8 +61,9 @@ CheckpointDirectory::CheckpointDirectory(fs::path path, CheckpointDirectoryOptio
       options_(std::move(options)),
       contents_(std::make_shared<DirectoryContentStore>(path_ / "contents")) {}
 
-std::shared_ptr<ContentStore> CheckpointDirectory::open_contents() {
+std::shared_ptr<ContentStore> CheckpointDirectory::open_contents(bool verifies_contents) {
   wait_for_write();
+  if (verifies_contents) contents_->forget_contents();
   return contents_;
 }
 

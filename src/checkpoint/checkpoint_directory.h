@@ -29,8 +29,9 @@ class CheckpointDirectory {
   /// Calls wait_for_write().
   ~CheckpointDirectory() { wait_for_write(); }
 
-  /// Calls wait_for_write(), and returns the store for the next checkpoint.
-  [[nodiscard]] std::shared_ptr<ContentStore> open_contents();
+  /// Calls wait_for_write(), and returns the store for the next checkpoint. With `verifies_contents`, that one does
+  /// not trust the files that earlier ones have written.
+  [[nodiscard]] std::shared_ptr<ContentStore> open_contents(bool verifies_contents = false);
   /// On a background thread: calls `before_commit`, writes the file atomically and durably, calls `after_commit`, and
   /// applies the limits. Both may be null. Requires that checkpoint.contents is the result of open_contents().
   void write_checkpoint(Checkpoint checkpoint, std::function<void(Checkpoint&)> before_commit = {},

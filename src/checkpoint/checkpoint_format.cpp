@@ -16,7 +16,8 @@ constexpr int kZstdLevel = 1;
 /// A Zstandard block of 4 bytes expands to at most 128 KiB.
 constexpr std::uint64_t kMaxCompressionRatio = 32'768;
 
-/// This, and the program's name at the start of the header, are the same in every release.
+// A snapshot outlasts its build, so these three structures and SavedFile must stay readable in every release.
+
 struct Prefix {
   std::array<char, 8> magic = kMagic;
   std::uint64_t header_size = 0;
@@ -67,7 +68,7 @@ Prefix decode_prefix(StateReader& reader) {
   return prefix;
 }
 
-Header decode_header(StateReader& reader) {
+Header decode_header(StateReader& reader, bool accepts_any_program = false) {
   const Prefix prefix = decode_prefix(reader);
   const ByteView bytes = reader.read_bytes(prefix.header_size);
   reader.require(compute_content_id(bytes) == prefix.header_id, "the header has a wrong checksum");
@@ -75,13 +76,40 @@ Header decode_header(StateReader& reader) {
   read_state_bytes(bytes, [&](StateReader& header_reader) {
     std::string program_name;
     header_reader(program_name);
-    if (program_name != get_program_name()) {
+    if (!accepts_any_program && program_name != get_program_name()) {
       throw ForeignCheckpointError("the checkpoint was written by {:?}, and this program is {:?}", program_name,
                                    get_program_name());
     }
     header_reader(header);
   });
   return header;
+}
+
+Checkpoint decode_blocks(ByteView bytes, int job_count, bool accepts_any_program) {
+  Header header;
+  std::vector<ByteView> sources;
+  read_state_bytes(bytes, [&](StateReader& reader) {
+    header = decode_header(reader, accepts_any_program);
+    reader.require(!header.blocks.empty(), "the list of files is missing");
+    std::uint64_t free_size = kMaxCheckpointBytes;
+    for (const BlockEntry& entry : header.blocks) {
+      sources.push_back(reader.read_bytes(entry.compressed_size));
+      reader.require(entry.size <= std::min(free_size, entry.compressed_size * kMaxCompressionRatio),
+                     "a section is too large");
+      free_size -= entry.size;
+    }
+  });
+  std::vector<StateBytes> blocks(sources.size());
+  run_parallel_tasks(sources.size(), job_count, [&](std::size_t index) {
+    blocks[index] = decompress_block(header.blocks[index], sources[index]);
+  });
+
+  std::vector<SavedFiles> disks;
+  load_state_bytes(blocks.front(), disks);
+  Checkpoint checkpoint{header.time_ns, std::move(header.inputs), {}, make_saved_disks(std::move(disks))};
+  for (std::size_t index = 1; index < blocks.size(); ++index)
+    checkpoint.sections[header.blocks[index].name] = std::move(blocks[index]);
+  return checkpoint;
 }
 
 }  // namespace
@@ -116,32 +144,9 @@ StateBytes encode_checkpoint(const Checkpoint& checkpoint, int job_count) {
   return bytes;
 }
 
-Checkpoint decode_checkpoint(ByteView bytes, int job_count) {
-  Header header;
-  std::vector<ByteView> sources;
-  read_state_bytes(bytes, [&](StateReader& reader) {
-    header = decode_header(reader);
-    reader.require(!header.blocks.empty(), "the list of files is missing");
-    std::uint64_t free_size = kMaxCheckpointBytes;
-    for (const BlockEntry& entry : header.blocks) {
-      sources.push_back(reader.read_bytes(entry.compressed_size));
-      reader.require(entry.size <= std::min(free_size, entry.compressed_size * kMaxCompressionRatio),
-                     "a section is too large");
-      free_size -= entry.size;
-    }
-  });
-  std::vector<StateBytes> blocks(sources.size());
-  run_parallel_tasks(sources.size(), job_count, [&](std::size_t index) {
-    blocks[index] = decompress_block(header.blocks[index], sources[index]);
-  });
+Checkpoint decode_checkpoint(ByteView bytes, int job_count) { return decode_blocks(bytes, job_count, false); }
 
-  std::vector<SavedFiles> disks;
-  load_state_bytes(blocks.front(), disks);
-  Checkpoint checkpoint{header.time_ns, std::move(header.inputs), {}, make_saved_disks(std::move(disks))};
-  for (std::size_t index = 1; index < blocks.size(); ++index)
-    checkpoint.sections[header.blocks[index].name] = std::move(blocks[index]);
-  return checkpoint;
-}
+Checkpoint decode_any_checkpoint(ByteView bytes) { return decode_blocks(bytes, 1, true); }
 
 std::map<ContentId, std::uint64_t> read_content_list(const std::filesystem::path& path) {
   const StateBytes prefix = read_file_bytes(path, sizeof(Prefix));

@@ -23,6 +23,10 @@ inline constexpr std::uint64_t kMaxCheckpointBytes = std::uint64_t{4} << 30;
 /// ForeignCheckpointError if another program wrote them.
 [[nodiscard]] Checkpoint decode_checkpoint(ByteView bytes, int job_count = 1);
 
+/// Likewise for a checkpoint of any program, of which only the time, the disks and sections of a fixed format are
+/// usable.
+[[nodiscard]] Checkpoint decode_any_checkpoint(ByteView bytes);
+
 /// Returns Checkpoint::list_contents() from the header of a file. Throws as decode_checkpoint() and read_file_bytes().
 [[nodiscard]] std::map<ContentId, std::uint64_t> read_content_list(const std::filesystem::path& path);
 

@@ -13,6 +13,14 @@ namespace peerex {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// The free space that contents leave to the nodes and the history.
+constexpr std::uintmax_t kReservedFraction = 16;
+constexpr std::uintmax_t kMaxReservedBytes = 512 << 20;
+
+}  // namespace
+
 ContentId compute_content_id(ByteView content) {
   const XXH128_hash_t hash = XXH3_128bits(content.data(), content.size());
   return {hash.high64, hash.low64};
@@ -51,37 +59,54 @@ StateBytes MemoryContentStore::read_content(const ContentId& id) const {
 }
 
 bool DirectoryContentStore::has_content(const ContentId& id) const {
+  std::error_code error;
+  const bool has_file = exists(path_ / format_content_id(id), error);
   const std::scoped_lock lock(mutex_);
-  return intact_ids_.contains(id);
+  return has_file && intact_ids_.contains(id);
 }
 
 void DirectoryContentStore::add_content(const ContentId& id, ByteView content) {
+  const fs::path path = path_ / format_content_id(id);
   std::unique_lock lock(mutex_);
   create_durable_directories(path_);
   // A second thread with the same content need not wait: a failure of this one fails the checkpoint of both.
-  if (!intact_ids_.insert(id).second) return;
+  if ((intact_ids_.contains(id) && exists(path)) || !writing_ids_.insert(id).second) return;
   lock.unlock();
-  try {
-    replace_file(path_ / format_content_id(id), {reinterpret_cast<const char*>(content.data()), content.size()});
-  } catch (const std::system_error&) {
-    lock.lock();
-    intact_ids_.erase(id);
-    throw;
+  const std::shared_ptr<void> end_write(nullptr, [&](void*) {
+    const std::scoped_lock end_lock(mutex_);
+    writing_ids_.erase(id);
+  });
+  const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
+  if (try_read_redundant_file(path) != text) {
+    const fs::space_info disk = space(path_);
+    if (disk.available < content.size() + std::min(disk.capacity / kReservedFraction, kMaxReservedBytes))
+      throw fs::filesystem_error("cannot write", path, std::make_error_code(std::errc::no_space_on_device));
+    replace_file(path, text);
   }
+  const std::scoped_lock insert_lock(mutex_);
+  intact_ids_.insert(id);
 }
 
 StateBytes DirectoryContentStore::read_content(const ContentId& id) const {
   const fs::path path = path_ / format_content_id(id);
   StateBytes content;
+  std::string defect;
   try {
     content = read_file_bytes(path);
+    if (compute_content_id(content) != id) defect = fmt::format("{} has a wrong checksum", path.string());
   } catch (const std::system_error& error) {
-    throw StateError(fmt::format("cannot read {}: {}", path.string(), error.code().message()));
+    defect = fmt::format("cannot read {}: {}", path.string(), error.code().message());
   }
-  if (compute_content_id(content) != id) throw StateError(fmt::format("{} has a wrong checksum", path.string()));
   const std::scoped_lock lock(mutex_);
+  intact_ids_.erase(id);
+  if (!defect.empty()) throw StateError(defect);
   intact_ids_.insert(id);
   return content;
+}
+
+void DirectoryContentStore::forget_contents() {
+  const std::scoped_lock lock(mutex_);
+  intact_ids_.clear();
 }
 
 void DirectoryContentStore::sync_contents() const {

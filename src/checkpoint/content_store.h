@@ -29,6 +29,13 @@ class ContentStore {
   virtual void add_content(const ContentId& id, ByteView content) = 0;
   /// Throws StateError if the content is missing or damaged.
   [[nodiscard]] virtual StateBytes read_content(const ContentId& id) const = 0;
+
+  /// If true, add_reference() can replace add_content() for the file of a record, which the store then reads from
+  /// `path`.
+  [[nodiscard]] virtual bool reads_records() const { return false; }
+  virtual void add_reference(const ContentId& /*id*/, const std::filesystem::path& /*path*/) {}
+  /// Called before any record's file is deleted or replaced.
+  virtual void keep_deleted_record(ByteView /*content*/) {}
 };
 
 class MemoryContentStore final : public ContentStore {
@@ -42,7 +49,8 @@ class MemoryContentStore final : public ContentStore {
   std::map<ContentId, StateBytes> contents_;
 };
 
-/// One synced file for each content, named by its id. Failed writes throw std::system_error.
+/// One synced file for each content, named by its id. A write throws std::system_error if it fails, and also if it
+/// would leave the running nodes too little space.
 class DirectoryContentStore final : public ContentStore {
  public:
   /// The first add_content() creates the directory.
@@ -57,11 +65,15 @@ class DirectoryContentStore final : public ContentStore {
   /// Deletes every other content. No add_content() may be in progress.
   void retain_contents(const std::set<ContentId>& kept_ids);
 
+  /// Makes the next add_content() of each content verify its file, and replace it if it is damaged.
+  void forget_contents();
+
  private:
   std::filesystem::path path_;
   mutable std::mutex mutex_;
-  /// Those that this object has written or verified.
+  /// Those that this object has written or verified, and has not found missing or damaged since.
   mutable std::set<ContentId> intact_ids_;
+  std::set<ContentId> writing_ids_;
 };
 
 /// Returns at most the first `max_size` bytes of a regular file. Throws std::system_error.

@@ -1,4 +1,6 @@
 #include <fmt/chrono.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include "cli/plant_command.h"
 #include "cli/running_hosts.h"
@@ -29,6 +31,18 @@ void warn_of_later_runs(const PlantDirectory& directory) {
       fmt::gmtime(std::chrono::system_clock::to_time_t(stop_time)));
 }
 
+/// Only this process writes the file, so that the plant never waits for its disk.
+void receive_backup(const FileDescriptor& connection, BackupOutput& output) {
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), "socketpair");
+  const FileDescriptor stream(sockets[0]);
+  send_control_file(connection.get(), FileDescriptor(sockets[1]));
+  std::vector<std::byte> buffer(1 << 20);
+  while (const std::size_t size = check_system_call(
+             TEMP_FAILURE_RETRY(read(stream.get(), buffer.data(), buffer.size())), "cannot receive the backup"))
+    output.append_bytes(std::span(buffer).first(size));
+}
+
 class BackupCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
     options = {
@@ -53,7 +67,7 @@ class BackupCommand : public PlantCommand {
     nlohmann::json reply = receive_simulator_reply(connection.get());
     // A running plant of release 0.4.0 writes to the path instead.
     if (reply.contains("needs_file")) {
-      send_control_file(connection.get(), output.get_file());
+      receive_backup(connection, output);
       reply = receive_simulator_reply(connection.get());
       output.commit();
     }

@@ -278,6 +278,9 @@ void NodeDisk::execute_unlink(std::uint32_t number, Job& job) const {
   if (file.get() >= 0) {
     record.file_size = get_file_size(file);
     record.unlinked_content = map_file(file, *record.file_size);
+    if (const auto contents = contents_.lock();
+        contents && contents->reads_records() && is_record_path(record.path.lexically_relative(directory_).native()))
+      contents->keep_deleted_record(std::as_bytes(std::span<const char>(read_range(file, 0, *record.file_size))));
   }
   if (is_rename) {
     create_parent_directories(record.path, job);

@@ -70,7 +70,7 @@ class NodeDisk {
 
   // node_disk_snapshot.cpp. Each function describes the files before request `number`.
 
-  [[nodiscard]] SavedFiles save_files(std::uint32_t number, ContentStore& contents);
+  [[nodiscard]] SavedFiles save_files(std::uint32_t number, const std::shared_ptr<ContentStore>& contents);
   [[nodiscard]] SavedFile save_earlier_file(const std::filesystem::path& path, std::uint32_t number,
                                             ContentStore& contents);
   /// These two require mutex_.
@@ -116,6 +116,8 @@ class NodeDisk {
   /// Only the thread that calls roll_back() and take_snapshot() uses it.
   std::shared_future<SavedFiles> snapshot_;
   std::atomic<bool> keeps_undo_records_ = false;
+  /// Of the latest snapshot.
+  std::weak_ptr<ContentStore> contents_;
   /// By relative path: the large files that no request has changed since a snapshot read them.
   std::map<std::string, SavedFile, std::less<>> unchanged_files_;
 };

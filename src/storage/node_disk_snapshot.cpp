@@ -13,11 +13,12 @@ namespace fs = std::filesystem;
 std::shared_future<SavedFiles> NodeDisk::take_snapshot(std::shared_ptr<ContentStore> contents) {
   keeps_undo_records_ = true;
   const std::uint32_t number = queue_.counters->retired_count;
-  const auto read_files = [this, number, store = std::move(contents)] {
+  auto read_files = [this, number, store = std::move(contents)]() mutable {
     const std::shared_ptr<void> release_records(nullptr, [this](void*) { keeps_undo_records_ = false; });
-    return save_files(number, *store);
+    // The result can outlast the store's use.
+    return save_files(number, std::exchange(store, nullptr));
   };
-  return snapshot_ = std::async(std::launch::deferred, read_files);
+  return snapshot_ = std::async(std::launch::deferred, std::move(read_files));
 }
 
 void NodeDisk::forget_saved_files() {
@@ -25,12 +26,13 @@ void NodeDisk::forget_saved_files() {
   unchanged_files_.clear();
 }
 
-SavedFiles NodeDisk::save_files(std::uint32_t number, ContentStore& contents) {
+SavedFiles NodeDisk::save_files(std::uint32_t number, const std::shared_ptr<ContentStore>& contents) {
   std::unique_lock lock(mutex_);
+  contents_ = contents;
   const std::set<fs::path> paths = list_earlier_files(number);
   lock.unlock();
   SavedFiles files;
-  for (const fs::path& path : paths) files.push_back(save_earlier_file(path, number, contents));
+  for (const fs::path& path : paths) files.push_back(save_earlier_file(path, number, *contents));
   return files;
 }
 
@@ -86,6 +88,11 @@ SavedFile NodeDisk::save_earlier_file(const fs::path& path, std::uint32_t number
       std::ranges::copy(std::as_bytes(std::span(record->overwritten_bytes)), &content[record->offset]);
   }
   lock.unlock();
+  if (is_record_path(relative_path) && is_unchanged(history) && contents.reads_records()) {
+    SavedFile file{relative_path, content.size(), compute_content_id(content)};
+    contents.add_reference(file.id, path);
+    return file;
+  }
   SavedFile file = save_file(relative_path, content, contents);
   lock.lock();
   if (!file.is_inline() && is_unchanged(trace_file(path, number))) unchanged_files_[relative_path] = file;

@@ -1,4 +1,4 @@
-peerex_add_module(operator_runner MODULES core checkpoint config control history checker report simulator_timeline nodes_factory
+peerex_add_module(operator_runner MODULES core checkpoint config plugin control history checker report simulator_timeline nodes_factory
                                           simulator_runner storage nodes_controller nodes_gateway nodes_messages nodes_archive nodes_sensor
                                           operator_audit operator_plant operator_service operator_gateway operator_view)
 pkg_check_modules(libarchive REQUIRED IMPORTED_TARGET libarchive)

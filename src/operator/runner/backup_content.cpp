@@ -98,7 +98,12 @@ void reject_missing_disks(const BackupFiles& files, const PlantDirectory& direct
 
 BackupFiles capture_state_files(const PlantDirectory& directory, Cycle cycle_limit) {
   BackupFiles files{{fmt::format("operator/{}{}", kCycleMarkerPrefix, cycle_limit), [] { return std::string(); }}};
-  for (const fs::path& path : list_durable_state_files(directory)) {
+  std::vector<fs::path> paths = list_durable_state_files(directory);
+  // Each host has its own; see UnrecordedAttempts.
+  for (const fs::path& path : fs::directory_iterator(directory.get_state_directory())) {
+    if (path.native().ends_with("_attempts.json")) paths.push_back(path);
+  }
+  for (const fs::path& path : paths) {
     if (path.parent_path() == directory.get_audit_directory()) {
       add_growing_file(files, directory, path);
     } else if (!path.filename().native().starts_with(kCycleMarkerPrefix)) {
@@ -137,7 +142,7 @@ void back_up_stopped_plant(const PlantDirectory& directory, const fs::path& path
   reject_absent_volumes(directory, false);
   reject_missing_disks(files, directory, plant.layout);
   BackupOutput output(path);
-  write_backup(output.get_file(), path, files);
+  write_backup(files, std::bind_front(&BackupOutput::append_bytes, &output));
   output.commit();
 }
 

@@ -138,6 +138,10 @@ BackupOutput::~BackupOutput() {
   if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
 }
 
+void BackupOutput::append_bytes(ByteView bytes) {
+  write_at(file_, std::exchange(size_, size_ + bytes.size()), bytes, "cannot write " + path_.string());
+}
+
 void BackupOutput::commit() {
   const std::string operation = "cannot write " + path_.string();
   check_system_call(fdatasync(file_.get()), operation);
@@ -152,15 +156,31 @@ void BackupOutput::commit() {
   sync_directory(absolute(path_).parent_path());
 }
 
-void write_backup(const FileDescriptor& file, const fs::path& path, const BackupFiles& files) {
+void write_backup(const BackupFiles& files, const std::function<void(ByteView)>& write_bytes) {
+  // No exception may pass through the library.
+  struct Sink {
+    const std::function<void(ByteView)>& write_bytes;
+    std::exception_ptr error;
+  } sink{write_bytes};
+  const auto write_block = [](archive*, void* context, const void* data, std::size_t size) -> la_ssize_t {
+    Sink& destination = *static_cast<Sink*>(context);
+    try {
+      if (!destination.error) destination.write_bytes({static_cast<const std::byte*>(data), size});
+    } catch (const std::exception&) {
+      destination.error = std::current_exception();
+    }
+    return static_cast<la_ssize_t>(size);
+  };
   const Archive writer(archive_write_new(), archive_write_free);
   const auto require_success = [&](bool has_succeeded) {
-    if (!has_succeeded) throw std::system_error(archive_errno(writer.get()), std::generic_category(), path);
+    if (sink.error) std::rethrow_exception(sink.error);
+    if (!has_succeeded) throw std::system_error(archive_errno(writer.get()), std::generic_category(), "libarchive");
   };
   require_success(archive_write_add_filter_zstd(writer.get()) == ARCHIVE_OK &&
                   archive_write_set_format_pax_restricted(writer.get()) == ARCHIVE_OK &&
                   archive_write_set_options(writer.get(), "hdrcharset=BINARY") == ARCHIVE_OK &&
-                  archive_write_open_fd(writer.get(), file.get()) == ARCHIVE_OK);
+                  archive_write_set_bytes_in_last_block(writer.get(), 1) == ARCHIVE_OK &&
+                  archive_write_open(writer.get(), &sink, nullptr, write_block, nullptr) == ARCHIVE_OK);
   const auto write_entry = [&](const std::string& name, const std::string& content, const char* link_target) {
     const std::unique_ptr<archive_entry, void (*)(archive_entry*)> entry(archive_entry_new(), archive_entry_free);
     archive_entry_set_pathname(entry.get(), name.c_str());

@@ -24,7 +24,7 @@ class BackupOutput {
   BackupOutput& operator=(const BackupOutput&) = delete;
   ~BackupOutput();
 
-  [[nodiscard]] const FileDescriptor& get_file() const { return file_; }
+  void append_bytes(ByteView bytes);
   /// Makes the file durable under its name. Throws InputError if another one has taken that meanwhile.
   void commit();
 
@@ -32,10 +32,11 @@ class BackupOutput {
   std::filesystem::path path_;
   std::string temporary_path_;
   FileDescriptor file_;
+  std::uint64_t size_ = 0;
 };
 
-/// Throws std::runtime_error, which names `path`, if a write fails.
-void write_backup(const FileDescriptor& file, const std::filesystem::path& path, const BackupFiles& files);
+/// Passes the backup to `write_bytes` in pieces, and rethrows its exception.
+void write_backup(const BackupFiles& files, const std::function<void(ByteView)>& write_bytes);
 
 /// Returns the number of files. Throws InputError, and leaves no file, if the backup is damaged or `directory` is not
 /// empty.

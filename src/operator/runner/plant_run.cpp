@@ -337,7 +337,9 @@ CheckResult execute_plant_run(const Scenario& scenario, RunOptions options, std:
       if (hooks.on_ready) hooks.on_ready();
     }
     const bool is_stop_requested = !may_continue || service.is_stop_requested();
-    if (!(cascade ? cascade->update_stop(control, is_stop_requested) : is_stop_requested)) return;
+    if (!(cascade ? cascade->update_stop(control, is_stop_requested) : is_stop_requested))
+      return save_service.advance(control);
+    save_service.refuse_requests();
     stop_ns = time_ns;
     if (!cascade) control.request_stop();
   };

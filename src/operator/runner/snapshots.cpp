@@ -12,6 +12,7 @@
 #include "operator/audit/audit_query.h"
 #include "operator/runner/ended_runs.h"
 #include "operator/runner/plant_run.h"
+#include "operator/runner/snapshot_events.h"
 #include "operator/service/unarchived_index.h"
 #include "storage/directory_restoration.h"
 
@@ -117,9 +118,7 @@ void save_snapshot(const PlantDirectory& directory, const std::string& name, con
     link_entry(directory.get_path() / relative_path, temporary_path / relative_path);
   link_directory(directory.get_path() / kInitialStateDirectory, temporary_path / kInitialStateDirectory);
   create_directory(PlantDirectory(temporary_path).get_state_directory());
-  for (const char* state_name : kRecordStateNames) {
-    if (state_files.contains(state_name)) replace_file(temporary_path / state_name, state_files.at(state_name)());
-  }
+  for (const auto& [file_name, read_content] : state_files) replace_file(temporary_path / file_name, read_content());
   Scenario stored_scenario = scenario;
   stored_scenario.initial_state.clear();
   replace_file(temporary_path / kScenarioName, format_scenario(stored_scenario));
@@ -132,18 +131,43 @@ void save_snapshot(const PlantDirectory& directory, const std::string& name, con
   for (const fs::path& parent : {path.parent_path(), directory.get_state_directory()}) sync_directory(parent);
 }
 
-Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& running_scenario,
-                       RunOptions options) try {
+fs::path find_snapshot_checkpoint(const fs::path& path) {
+  const CheckpointDirectory checkpoints(get_checkpoint_directory(path), {});
+  const std::vector<TimeNs> times_ns = checkpoints.list_times();
+  return times_ns.empty() ? fs::path() : checkpoints.get_file_path(times_ns.back());
+}
+
+bool is_foreign_snapshot(const fs::path& path) try {
+  std::ignore = read_content_list(find_snapshot_checkpoint(path));
+  return false;
+} catch (const ForeignCheckpointError&) {
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+fs::path get_loadable_snapshot_path(const PlantDirectory& directory, const std::string& name) {
   const fs::path path = get_snapshot_path(directory, name);
-  if (!exists(path / kDescriptionName))
-    throw InputError("there is no snapshot {}; `peerex snapshot list` names them", name);
-  Snapshot snapshot{name, load_scenario(path / kScenarioName)};
-  if (!has_same_plant(snapshot.scenario, running_scenario)) {
+  return is_foreign_snapshot(path) && exists(path / kMigratedSnapshotName) ? path / kMigratedSnapshotName : path;
+}
+
+Scenario load_snapshot_scenario(const std::string& name, const fs::path& path, const Scenario& plant_scenario) {
+  Scenario scenario = load_scenario(path / kScenarioName);
+  if (!has_same_plant(scenario, plant_scenario)) {
     throw InputError("the snapshot {} has other plant settings than the running plant; start that with those of {}",
                      name, (path / kScenarioName).string());
   }
-  if (snapshot.scenario.plugin_checksums != running_scenario.plugin_checksums)
+  if (scenario.plugin_checksums != plant_scenario.plugin_checksums)
     throw InputError("the snapshot {} was saved with another build of a plug-in than the plant has loaded", name);
+  return scenario;
+}
+
+Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& running_scenario,
+                       RunOptions options) try {
+  const fs::path path = get_loadable_snapshot_path(directory, name);
+  if (!exists(path / kDescriptionName))
+    throw InputError("there is no snapshot {}; `peerex snapshot list` names them", name);
+  Snapshot snapshot{name, path, load_snapshot_scenario(name, path, running_scenario)};
   if (snapshot.scenario.plant.identifier != running_scenario.plant.identifier) {
     throw InputError(
         "another plant has saved the snapshot {}; use it in a plant that is restored from that one's backup", name);
@@ -169,12 +193,14 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
   throw InputError("cannot return to the snapshot {}: {}", name, error.what());
 }
 
-BackupFiles capture_record_state(const PlantDirectory& directory) {
+BackupFiles capture_snapshot_files(const PlantDirectory& directory) {
   BackupFiles files;
   for (const char* name : kRecordStateNames) {
     if (std::optional<std::string> content = try_read_file(directory.get_path() / name))
       files[name] = [content = std::move(*content)] { return content; };
   }
+  if (std::optional<std::string> content = try_read_file(directory.get_path() / "replay.toml"))
+    files[kSnapshotEventsName] = [content = std::move(*content)] { return content; };
   return files;
 }
 
@@ -183,7 +209,7 @@ void prepare_snapshot_return(const PlantDirectory& directory, const PlantDirecto
   store_unarchived_records(directory, snapshot.scenario.plant);
   add_ended_run(directory, ended_run, change);
   add_snapshot_disks(directory, snapshot, change);
-  const fs::path path = get_snapshot_path(directory, snapshot.name);
+  const fs::path& path = snapshot.path;
   for (const char* name : kRecordStateNames) {
     change.remove_tree(name);
     if (is_present(path / name)) change.copy_file(path / name, name);
@@ -200,7 +226,7 @@ void continue_from_snapshot(const PlantDirectory& directory, const PlantDirector
   const fs::path& root = directory.get_path();
   finish_ended_run(directory, ended_run);
   clear_run_directory(root, ExistingRun::kKeepNodeData);
-  const fs::path path = get_snapshot_path(directory, snapshot.name);
+  const fs::path& path = snapshot.path;
   for (const std::string_view name :
        std::to_array<std::string_view>({"checkpoints", "history", kInitialStateDirectory}))
     link_directory(path / name, root / name);

@@ -17,12 +17,28 @@ namespace peerex {
 [[nodiscard]] nlohmann::json list_snapshots(const PlantDirectory& directory);
 
 /// Keeps links to the files `paths` of the checkpoint at `time_ns`, in the run of `scenario`. `state_files` are those
-/// of capture_state_files() at that instant. Atomic and durable.
+/// of capture_snapshot_files() at that instant. Atomic and durable.
 void save_snapshot(const PlantDirectory& directory, const std::string& name, const Scenario& scenario, TimeNs time_ns,
                    const std::vector<std::string>& paths, const BackupFiles& state_files);
 
+/// In a snapshot that another build has saved: the equivalent snapshot of a later build; see migrate_snapshot().
+inline constexpr const char* kMigratedSnapshotName = "migrated";
+
+/// Returns the directory from which this build loads the snapshot `name`.
+[[nodiscard]] std::filesystem::path get_loadable_snapshot_path(const PlantDirectory& directory,
+                                                               const std::string& name);
+/// Returns the checkpoint file of the snapshot in `path`, or an empty path.
+[[nodiscard]] std::filesystem::path find_snapshot_checkpoint(const std::filesystem::path& path);
+/// Returns false also if the snapshot in `path` is missing or damaged.
+[[nodiscard]] bool is_foreign_snapshot(const std::filesystem::path& path);
+/// Returns the scenario of the snapshot `name`, which is in `path`. Throws InputError unless it has the settings and
+/// the plug-ins of `plant_scenario`.
+[[nodiscard]] Scenario load_snapshot_scenario(const std::string& name, const std::filesystem::path& path,
+                                              const Scenario& plant_scenario);
+
 struct Snapshot {
   std::string name;
+  std::filesystem::path path;
   /// Of the run in which it was saved.
   Scenario scenario;
   std::vector<std::shared_ptr<const RestorePoint>> restore_points;
@@ -46,7 +62,7 @@ void continue_from_snapshot(const PlantDirectory& directory, const PlantDirector
 /// alarms. Call it before each run. `is_new_return`: `log` has the attempt of the return, and not its result.
 void log_snapshot_return(const PlantDirectory& directory, AuditLog& log, bool is_new_return = false);
 
-/// Returns the files of the state directory that save_snapshot() takes.
-[[nodiscard]] BackupFiles capture_record_state(const PlantDirectory& directory);
+/// Returns the files that can change, of those that save_snapshot() takes.
+[[nodiscard]] BackupFiles capture_snapshot_files(const PlantDirectory& directory);
 
 }  // namespace peerex

@@ -74,7 +74,8 @@ void CheckpointWriter::save_checkpoint(SimulationControl& control) {
   HistoryWriter& history = control.get_history();
   complete_write(history);
   const Clock::time_point start_time = Clock::now();
-  std::optional<Checkpoint> checkpoint = control.save_checkpoint(directory_.open_contents());
+  std::optional<Checkpoint> checkpoint =
+      control.save_checkpoint(directory_.open_contents(options_.checkpoints.verifies_contents));
   if (!checkpoint) return;
   network_monitor_.save_traces(*checkpoint);
   if (options_.checkpoints.add_sections) options_.checkpoints.add_sections(*checkpoint);

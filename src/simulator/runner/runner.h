@@ -23,6 +23,8 @@ struct CheckpointOptions {
   /// See CheckpointDirectoryOptions.
   std::uint64_t max_bytes = 0;
   std::size_t max_count = 128;
+  /// Each checkpoint reads all of the nodes' files, and repairs their stored copies.
+  bool verifies_contents = false;
   /// Optional; called in each callback with whether the interval has passed. A checkpoint is saved if it returns true.
   std::function<bool(bool is_due)> should_save;
   /// Optional; called while the plant stands still.
