@@ -95,7 +95,8 @@ def test_no_state_is_saved_once_down_has_taken_effect():
         results = executor.map(repeat_backups, range(4))
         wait_until(lambda: len(times_ms) > 8, TIMEOUT_S)
         subprocess.run([PROGRAM, "down", "--directory", "plant"], capture_output=True, timeout=TIMEOUT_S)
-    assert not any(results) and max(times_ms) < float(extract_group(r"duration_ms = (\S+)", Path("plant/replay.toml").read_text())) - 2
+    duration_ms = float(extract_group(r"duration_ms = (\S+)", Path("plant/replay.toml").read_text()))
+    assert not any(results) and max(times_ms) < duration_ms - 2
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
