@@ -86,7 +86,8 @@ std::optional<SelectedMeasurement> SensorSupervisor::vote_samples(const Samples&
   const std::uint8_t fresh_mask = selected->sample_mask;
   update_frozen_mask(samples, fresh_mask);
   const VoltageEstimate estimate = update_estimate(samples, fresh_mask, *selected, cycle);
-  is_settling_ &= estimate.uncertainty_pu > kSettledUncertaintyPu;
+  has_settled_ |= estimate.uncertainty_pu <= kSettledUncertaintyPu;
+  is_settling_ &= !has_settled_;
   implausible_mask_ =
       judge_sensors(samples, fresh_mask, selected->measurement, estimate, is_settling_ && !has_adopted_mask);
   update_intermittent_mask(get_excluded_mask() & ~excluded_mask);

@@ -23,8 +23,9 @@ class SensorSupervisor {
     implausible_mask_ = excluded_mask;
     has_adopted_mask_ = true;
   }
-  /// Call it while most controllers are joining, since no settled observer can then outvote this one.
-  void expect_unit_start() { is_settling_ = true; }
+  /// Call it while most controllers are joining, since no settled observer can then outvote this one. It has no effect
+  /// once this observer has settled: the verdicts outlast a gap, and the estimate after a gap is no basis for a guess.
+  void expect_unit_start() { is_settling_ = !has_settled_; }
 
   /// Returns nullptr without a stator current. If the rotor angle is too large for an estimate, the voltage is 0.
   [[nodiscard]] const VoltageEstimate* find_estimate() const { return has_stator_current_ ? &estimate_ : nullptr; }
@@ -38,7 +39,7 @@ class SensorSupervisor {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(frozen_mask_, implausible_mask_, outvoted_mask_, intermittent_mask_, states_, estimate_cycle_, estimate_,
-            observer_, is_settling_, has_adopted_mask_, has_stator_current_);
+            observer_, is_settling_, has_settled_, has_adopted_mask_, has_stator_current_);
   }
 
  private:
@@ -75,6 +76,7 @@ class SensorSupervisor {
   std::uint8_t outvoted_mask_ = 0;
   std::uint8_t intermittent_mask_ = 0;
   bool is_settling_ = false;
+  bool has_settled_ = false;
   bool has_adopted_mask_ = false;
   bool has_stator_current_ = false;
   std::array<SensorState, kMaxSensorsPerUnit> states_;
