@@ -81,6 +81,7 @@ void write_document(const fs::path& directory, const BatchDocument& document) {
   content["batch"] = {{"definition", document.definition},     {"task_count", document.task_count},
                       {"shard", document.shard.format_text()}, {"finished_tasks", document.finished_tasks.get_ranges()},
                       {"is_complete", document.is_complete},   {"program_checksums", document.program_checksums}};
+  content["batch"]["file_checksums"] = document.file_checksums;
   if (!document.conflict.empty()) content["batch"]["conflict"] = document.conflict;
   content["throughput"].update({{"job_count", document.job_count}, {"wall_s", document.wall_s}});
   content["checksum"] = compute_checksum(content);
@@ -113,6 +114,7 @@ BatchDocument read_document(const fs::path& directory, BatchKind kind) {
                            .shard = Shard::parse_text(batch.at("shard")),
                            .is_complete = batch.at("is_complete"),
                            .program_checksums = batch.value("program_checksums", std::set<std::string>()),
+                           .file_checksums = batch.value("file_checksums", std::map<std::string, std::string>()),
                            .job_count = content.at("throughput").at("job_count"),
                            .wall_s = content.at("throughput").at("wall_s")};
     for (const BatchJson& range : batch.at("finished_tasks"))

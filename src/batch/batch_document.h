@@ -30,6 +30,8 @@ struct BatchDocument {
   bool is_complete = false;
   /// Of the programs that have run tasks. Empty for a batch of release 0.3.0 or earlier.
   std::set<std::string> program_checksums;
+  /// Of the scenario files, by their paths in the directory. Empty for a batch of release 0.4.0 or earlier.
+  std::map<std::string, std::string> file_checksums;
   /// The text of a ResultConflict, if there was one. Such a document cannot be read again.
   std::string conflict;
   int job_count = 1;

@@ -63,14 +63,17 @@ std::string format_verdict_line(const BatchDocument& document, const std::string
 
 void add_first_page(const BatchDocument& document, const FirstPage& first_page, std::string noun, nlohmann::json origin,
                     HtmlPage& page) {
-  origin["program_checksum"] = fmt::to_string(fmt::join(document.program_checksums, " and "));
+  origin["program_checksum"] = document.program_checksums.empty()
+                                   ? "not recorded"
+                                   : fmt::to_string(fmt::join(document.program_checksums, " and "));
   // A bisection runs only some of its tasks.
   const bool is_whole = document.is_complete && document.shard.count == 1;
   const std::string input_name =
       fmt::format("the plant and the events, as the {} read them", describe_kind(document.kind));
-  first_page.add_to_page({std::move(noun), is_whole ? document.finished_tasks.count_indices() : document.task_count,
-                          std::move(origin), input_name, document.definition.value("scenario checksum", "")},
-                         page);
+  first_page.add_to_page(
+      {std::move(noun), is_whole ? document.finished_tasks.count_indices() : document.task_count, std::move(origin),
+       input_name, document.definition.value("input checksum", document.definition.value("scenario checksum", ""))},
+      page);
 }
 
 void add_scenario_sections(const Scenario& scenario, std::string_view event_note, HtmlPage& page) {

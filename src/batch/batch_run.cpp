@@ -12,6 +12,7 @@
 #include "config/text_input.h"
 #include "core/error.h"
 #include "core/stop_signal.h"
+#include "history/checksum.h"
 #include "history/run_origin.h"
 #include "simulator/runner/run_directory.h"
 
@@ -180,6 +181,12 @@ void BatchRun::write_scenario_file(const fs::path& path, std::string_view text) 
   obsolete_paths_.erase(path);
   create_directories((options_.output_directory / path).parent_path());
   replace_file(options_.output_directory / path, text);
+  document_.file_checksums[path] = compute_checksum_text(text);
+}
+
+void BatchRun::remove_scenario_file(const fs::path& path) {
+  obsolete_paths_.insert(path);
+  document_.file_checksums.erase(path);
 }
 
 void BatchRun::save_document() {

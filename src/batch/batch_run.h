@@ -67,7 +67,7 @@ class BatchRun {
   /// Writes a file below the batch's scenario directory. `path` is relative to the output directory.
   void write_scenario_file(const std::filesystem::path& path, std::string_view text);
   /// Deletes the file once the stored document no longer names it, unless it has been written again by then.
-  void remove_scenario_file(const std::filesystem::path& path) { obsolete_paths_.insert(path); }
+  void remove_scenario_file(const std::filesystem::path& path);
 
   void save_document();
   /// Writes the page and then the final document, which it returns.

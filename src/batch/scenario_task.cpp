@@ -2,24 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
+#include "core/command_text.h"
 #include "core/error.h"
 #include "plugin/library.h"
 #include "simulator/runner/memory_run.h"
 
 namespace peerex {
-namespace {
-
-std::string quote_shell_word(const std::string& word) {
-  const auto is_plain = [](unsigned char character) {
-    return std::isalnum(character) != 0 ||
-           std::string_view("_-+=./:,").find(static_cast<char>(character)) != std::string_view::npos;
-  };
-  return std::ranges::all_of(word, is_plain) ? word : "'" + boost::replace_all_copy(word, "'", R"('\'')") + "'";
-}
-
-}  // namespace
 
 Scenario ScenarioTask::load_scenario(bool loads_plugins) const {
   Scenario scenario = load_input_scenario(scenario_path, overrides);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/error.h"
+#include "history/checksum.h"
 #include "history/run_origin.h"
 
 namespace peerex {
@@ -61,8 +62,12 @@ std::string find_batch_difference(const BatchDocument& actual, const BatchDocume
 void validate_file(const StoredShard& shard, const fs::path& path) {
   const bool is_inside = !path.empty() && *path.begin() == get_scenario_directory_name(shard.document.kind) &&
                          path == path.lexically_normal();
-  if (is_inside && is_regular_file(shard.directory / path)) return;
-  throw InputError("{} lacks its file {}; copy the shard's whole directory", shard.directory.string(), path.string());
+  if (!is_inside || !is_regular_file(shard.directory / path))
+    throw InputError("{} lacks its file {}; copy the shard's whole directory", shard.directory.string(), path.string());
+  const auto checksum = shard.document.file_checksums.find(path);
+  if (checksum == shard.document.file_checksums.end()) return;
+  if (checksum->second != compute_checksum_text(read_file(shard.directory / path)))
+    throw InputError("{} does not match its checksum: it was edited or damaged", (shard.directory / path).string());
 }
 
 }  // namespace

@@ -62,9 +62,8 @@ class Campaign {
     const nlohmann::json origin = make_run_origin(options_.definition.scenario_path);
     run_schedules();
     shrink_failures();
-    return run_.finish_batch(true, [&](const BatchDocument& document) {
-      return format_campaign_html(document, origin, {}, user_plant_ ? &user_plant_->scenario : nullptr);
-    });
+    return run_.finish_batch(true,
+                             [&](const BatchDocument& document) { return format_campaign_html(document, origin); });
   }
 
  private:
@@ -118,11 +117,13 @@ class Campaign {
                              {"program", identify_program()},
                              {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
                              {"scenario checksum", compute_checksum_text(scenario_text)}};
+    CampaignResult result{definition};
+    if (user_plant_) result.definition.scenario_text = format_scenario(user_plant_->scenario);
     return {options_.batch,
             {.kind = BatchKind::kCampaign,
              .definition = identity,
              .task_count = definition.run_count,
-             .results = CampaignResult{definition}.format_json(0)}};
+             .results = result.format_json(0)}};
   }
 
   void write_failure_file(const CampaignFailure& failure, const std::string& scenario_text) {

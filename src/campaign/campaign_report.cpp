@@ -167,7 +167,7 @@ std::string format_campaign_summary(const BatchDocument& document, const std::fi
 }
 
 std::string format_campaign_html(const BatchDocument& document, const nlohmann::json& origin,
-                                 const std::vector<std::string>& gaps, const Scenario* user_plant) {
+                                 const std::vector<std::string>& gaps) {
   const CampaignResult result = CampaignResult::parse_json(document.results);
   const CampaignDefinition& definition = result.definition;
   HtmlPage page("peerex campaign report");
@@ -209,8 +209,8 @@ std::string format_campaign_html(const BatchDocument& document, const nlohmann::
     settings.rows.insert(settings.rows.begin(), {{"SCENARIO"}, definition.scenario_path.string()});
   if (document.shard.count > 1) settings.rows.push_back({{"--shard"}, document.shard.format_text()});
   for (const std::string& override_text : definition.overrides) settings.rows.push_back({{"--set"}, override_text});
-  if (user_plant != nullptr) add_settings_section(*user_plant, page);
-  page.add_heading(user_plant != nullptr ? "Options" : "Settings");
+  if (!definition.scenario_text.empty()) add_settings_section(parse_scenario(definition.scenario_text), page);
+  page.add_heading(definition.scenario_text.empty() ? "Settings" : "Options");
   page.add_paragraph(
       "These options of peerex campaign repeat every run, from the same directory and with unchanged input files. A "
       "file that names a plug-in also needs --allow-plugins.");

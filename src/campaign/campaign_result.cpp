@@ -82,6 +82,7 @@ BatchJson CampaignResult::format_json(double wall_s) const {
   }
   for (const auto& [name, maximum] : maxima)
     results["maxima_within_premise"][name] = {{"value", maximum.value}, {"run", maximum.run_index}};
+  if (!definition.scenario_text.empty()) results["scenario_text"] = definition.scenario_text;
   if (!aborted_runs.empty()) results["aborted_runs"] = aborted_runs;
   if (first_page) results["first_page"] = first_page->get_state();
   results["throughput"] = {{"fault_timings_per_hour", compute_faults_per_hour(wall_s)}};
@@ -95,7 +96,8 @@ CampaignResult CampaignResult::parse_json(const BatchJson& results) {
                      .seed = results.at("seed"),
                      .overrides = results.at("overrides"),
                      .max_failures_per_cause = results.at("max_failures"),
-                     .scenario_path = results.at("scenario").get<std::string>()},
+                     .scenario_path = results.at("scenario").get<std::string>(),
+                     .scenario_text = results.value("scenario_text", "")},
       .failure_counts = results.at("failure_counts"),
       .aborted_runs = results.value("aborted_runs", std::set<int>()),
       .counts = results.at("coverage"),

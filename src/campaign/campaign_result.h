@@ -19,6 +19,8 @@ struct CampaignDefinition {
   int max_failures_per_cause = 100;
   /// The file with the user's plant; empty for generated plants.
   std::filesystem::path scenario_path;
+  /// The user's plant as a scenario; empty for generated plants.
+  std::string scenario_text;
 };
 
 struct CampaignFailure {

@@ -5,6 +5,7 @@
 #include "campaign/coverage.h"
 #include "campaign/machine_symptoms.h"
 #include "campaign/restoration.h"
+#include "config/operating_point_error.h"
 #include "core/heap.h"
 #include "report/first_page.h"
 #include "simulator/runner/memory_run.h"
@@ -112,7 +113,7 @@ Scenario make_undisturbed_scenario(Scenario scenario) {
 }
 
 std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& create_node, TaskChannel& channel,
-                         int thread_count) {
+                         int thread_count) try {
   reserve_huge_pages(std::size_t{1} << 30);
   RunOptions options{.job_count = thread_count};
   options.create_node = create_node;
@@ -144,6 +145,8 @@ std::string run_schedule(const CampaignSchedule& schedule, const NodeFactory& cr
   if (schedule.is_within_premise && schedule.is_plant_healthy && outcome.defects.empty())
     outcome.maxima = get_maxima(result.metrics);
   return nlohmann::json(outcome).dump();
+} catch (const OperatingPointError& error) {
+  return nlohmann::json(RunOutcome{{{"no_operating_point", error.what()}}}).dump();
 }
 
 RunOutcome decode_outcome(const TaskResult& result) {

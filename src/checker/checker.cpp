@@ -85,7 +85,7 @@ BridgeFindings check_bridges(const UnitEvidence& evidence, UnitAssessment& asses
     checkers.freshness.finish();
     control_gaps = control_gaps & checkers.freshness.get_unhealthy_misses();
     carried.firings.push_back(checkers.order.get_last_firing());
-    if (const auto misses = checkers.freshness.get_miss_count(); misses.cycle_count > 0)
+    if (const auto misses = checkers.freshness.get_miss_count(); misses.raw_cycle_count > 0)
       carried.miss_counts.push_back(misses);
   }
   check_control_gaps(evidence, control_gaps, freshness_log);
@@ -150,6 +150,10 @@ UnitFindings check_unit(const UnitEvidence& evidence, const StationDisturbances&
   UnitFindings findings{voltage.excursions, check_rejoin(evidence, assessment),
                         check_records(evidence, assessment, /*lists_earlier_records=*/false,
                                       station.run.has_later_rows() ? &carried : nullptr)};
+  for (const Excursion& excursion : findings.excursions) {
+    raise_maximum(assessment.metrics.max_excused_voltage_error_pct, excursion.max_error_pct, excursion.start_ns,
+                  [&] { return get_unit_name(evidence.unit); });
+  }
   assessment.metrics.discovery_delivery_count =
       count_discovery_deliveries(station, get_unit_nodes(station.layout, evidence.unit));
   finish_assessment(assessment);

@@ -27,6 +27,9 @@ inline constexpr auto kMaximumMetrics = std::to_array<MetricField<Maximum>>({
     {"max_setpoint_reply_us", &CheckMetrics::max_setpoint_reply_us},
     {"max_rejoin_cycles", &CheckMetrics::max_rejoin_cycles},
     {"max_death_detection_cycles", &CheckMetrics::max_death_detection_cycles},
+    {"max_raw_control_latency_us", &CheckMetrics::max_raw_control_latency_us},
+    {"max_raw_miss_run", &CheckMetrics::max_raw_miss_run},
+    {"max_excused_voltage_error_pct", &CheckMetrics::max_excused_voltage_error_pct},
 });
 
 inline constexpr auto kCountMetrics = std::to_array<MetricField<std::int64_t>>({

@@ -122,6 +122,11 @@ struct CheckMetrics {
   Maximum max_setpoint_reply_us;
   Maximum max_rejoin_cycles;
   Maximum max_death_detection_cycles;
+  /// These two include what the premise excuses.
+  Maximum max_raw_control_latency_us;
+  Maximum max_raw_miss_run;
+  /// The largest of the excursions.
+  Maximum max_excused_voltage_error_pct;
   std::int64_t missed_cycle_count = 0;
   std::int64_t excused_miss_count = 0;
   std::int64_t excused_late_count = 0;

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -19,13 +19,13 @@ class AnalyzeCommand : public Subcommand {
   int run_command() override {
     const PlantConfig plant = scenario_options_.load_scenario().plant;
     nlohmann::json document;
-    bool is_accepted = true;
+    std::vector<std::string> rejected_stations;
     // The bounds of equal stations are equal.
     for (int station = 0; station < (plant.stations ? plant.station_count : 1); ++station) {
       const FlowTable flows = build_flow_table(plant.get_station(station));
       const NetworkAnalysis analysis = analyze_network(plant.get_station(station), flows);
-      is_accepted &= analysis.is_accepted();
       const std::string name = get_station_name(station);
+      if (!analysis.is_accepted()) rejected_stations.push_back(name);
       if (!is_json_) {
         const std::string heading = fmt::format("{}Station {}\n\n", station > 0 ? "\n" : "", name);
         fmt::print("{}{}", plant.stations ? heading : "", format_analysis(analysis));
@@ -35,8 +35,12 @@ class AnalyzeCommand : public Subcommand {
       if (const std::string warning = format_analysis_warning(analysis); !warning.empty())
         print_diagnostic("{}{}", plant.stations ? name + ": " : "", warning);
     }
-    if (is_json_) fmt::print("{}\n", document.dump(2));
-    return is_accepted ? 0 : 1;
+    if (is_json_) {
+      fmt::print("{}\n", document.dump(2));
+    } else if (plant.stations && !rejected_stations.empty()) {
+      fmt::print("\nThe cascade is not accepted, because of {}.\n", fmt::join(rejected_stations, ", "));
+    }
+    return rejected_stations.empty() ? 0 : 1;
   }
 
  private:

@@ -56,8 +56,9 @@ class FaultCommand : public PlantCommand {
     print_faults(reply);
     // A plant that an earlier release started replies without `id` and `cancelled`.
     if (reply.contains("id") && type_ != get_name(EventType::kTriggerRecord)) {
-      fmt::print("`peerex clear --id {}{}` ends or cancels this.\n", reply["id"].dump(),
-                 directory.find_cascade() ? " --station " + directory.get_path().filename().string() : "");
+      const std::string station =
+          directory.find_cascade() ? " --station " + directory.get_path().filename().string() : "";
+      fmt::print("{} ends or cancels this.\n", directory.format_command("clear --id " + reply["id"].dump() + station));
     }
     return 0;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "core/command_text.h"
 #include "operator/plant/plant_directory.h"
 
 namespace peerex {
@@ -29,7 +30,7 @@ class PlantCommand : public Subcommand {
   /// Throws InputError if the command cannot act on what the options name.
   [[nodiscard]] PlantDirectory select_directory() const;
 
-  std::filesystem::path directory_ = "runs/plant";
+  std::filesystem::path directory_ = kDefaultPlantDirectory;
   std::string station_name_;
 };
 

@@ -45,8 +45,8 @@ void print_addresses(const FrontEndOptions& options, std::string_view subject, p
   const GatewayEndpoints endpoints =
       options.endpoints.gateway_addresses.empty() ? options.endpoints : options.directory.read_state().endpoints;
   const bool is_cascade = !options.cascade_endpoints.empty();
-  fmt::print("{} is running in {} as process {}; `peerex down` stops it.\n", subject,
-             options.directory.get_path().string(), process_id);
+  fmt::print("{} is running in {} as process {}; {} stops it.\n", subject, options.directory.get_path().string(),
+             process_id, options.directory.format_command("down"));
   for (int index = 0; index < endpoints.gateway_count; ++index) {
     fmt::print("Console: {}#token={} ({}gateway{})\n", endpoints.format_url(index), options.token,
                is_cascade ? "s1." : "", index + 1);

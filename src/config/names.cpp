@@ -40,7 +40,9 @@ std::string suggest_choice(std::string_view name, std::vector<std::string> choic
   std::ranges::sort(choices);
   choices.erase(std::unique(choices.begin(), choices.end()), choices.end());
   const auto nearest = std::ranges::min_element(choices, {}, [name](const std::string& choice) {
-    return std::pair(!is_misspelling(name, choice), compute_edit_distance(name, choice));
+    // A unit and its own nodes are nearer to each other than to those of any other unit.
+    const bool is_related = choice.starts_with(fmt::format("{}.", name)) || name.starts_with(choice + ".");
+    return std::tuple(!is_related, !is_misspelling(name, choice), compute_edit_distance(name, choice));
   });
   std::string suggestion = fmt::format("did you mean \"{}\"?", *nearest);
   if (choices.size() <= kMaxListedChoiceCount) suggestion += fmt::format(" (valid: {})", fmt::join(choices, ", "));

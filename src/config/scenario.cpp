@@ -120,8 +120,13 @@ Scenario read_scenario(toml::table document, std::string_view text, const std::f
     plant.grid.initial_speed_deviation_pu = source.initial_speed_deviation_pu;
   });
   scenario.operators = read_operators(root.get_table("operators"), get_largest_layout(scenario.plant));
-  // An override may shorten the run, but an event beyond the file's own duration is a mistake.
-  const TimeNs end_ns = scenario.is_stopped_early ? kNever : std::max(file_duration_ns, scenario.duration_ns);
+  // An override may shorten the run, but an event beyond every given duration is a mistake.
+  TimeNs end_ns = scenario.is_stopped_early ? kNever : file_duration_ns;
+  for (const toml::table& assignment : std::span(documents).subspan(3)) {
+    TimeNs duration_ns = 0;
+    TableReader({&assignment, 1}).read_time_ms("duration_ms", duration_ns, kMillisecond);
+    end_ns = std::max(end_ns, duration_ns);
+  }
   scenario.events = read_events(root, scenario.plant, scenario.start, end_ns, accepts_event_at_end);
   if (!scenario.is_stopped_early)
     remove_unreachable_events(scenario.events, scenario.duration_ns - (accepts_event_at_end ? 0 : 1));

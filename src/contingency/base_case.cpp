@@ -56,6 +56,11 @@ BatchJson describe_base_run(const Scenario& scenario, int job_count, TaskChannel
       description["occurrences"].push_back(
           {station, event - stored_run.get_scenario().events.data(), interval.start_ns, interval.end_ns});
     }
+    if (scenario.plant.station_count == 1) continue;
+    PlantConfig plant = scenario.plant.get_station(station);
+    plant.station_count = 1;
+    const std::optional<TimeInterval> dump = find_dump(run.get_station(station).get_result(), plant);
+    description["station_dumps"].push_back(dump ? BatchJson{dump->start_ns, dump->end_ns} : BatchJson());
   }
   TimeNs in_service_ns = 0;
   for (const UnitAssessment& unit : result.units) {
@@ -88,6 +93,8 @@ BaseCase run_base_scenario(Scenario scenario, const BatchOptions& options) {
   for (int station = 0; station < base.scenario.plant.station_count; ++station)
     base.stations.push_back(get_station_scenario(base.scenario, station));
   if (description.contains("dump")) base.dump = {description["dump"][0], description["dump"][1]};
+  for (const BatchJson& dump : description["station_dumps"])
+    base.station_dumps.push_back(dump.is_null() ? std::nullopt : std::optional(TimeInterval{dump[0], dump[1]}));
   return base;
 }
 
@@ -107,8 +114,10 @@ std::vector<EventSpan> BaseCase::list_spans(std::optional<int> station) const {
 }
 
 ScenarioTask set_task_duration(ScenarioTask task, TimeNs duration_ns) {
-  std::erase_if(task.overrides, [](const std::string& text) { return get_override_key(text) == "duration_ms"; });
-  task.overrides.push_back("duration_ms=" + format_toml_time_ms(duration_ns));
+  // The user's own duration stays, because the events are validated against it.
+  const std::string assignment = "duration_ms=" + format_toml_time_ms(duration_ns);
+  std::erase(task.overrides, assignment);
+  task.overrides.push_back(assignment);
   return task;
 }
 

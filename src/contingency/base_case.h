@@ -25,6 +25,8 @@ struct BaseCase {
   TimeNs in_service_ns = 0;
   /// The burst in which the largest set of records that were triggered together is uploaded at the highest rate.
   std::optional<TimeInterval> dump;
+  /// The same for each station of a cascade by itself.
+  std::vector<std::optional<TimeInterval>> station_dumps;
   /// From get_station_scenario().
   std::vector<Scenario> stations;
 

@@ -81,6 +81,7 @@ class Study {
                              {"program", identify_program()},
                              {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
                              {"scenario checksum", compute_checksum_text(format_scenario(plan_.base.scenario))},
+                             {"input checksum", plan_.input_checksum},
                              {"base case digest", plan_.base.result.at("digest")}};
     return {options_,
             {.kind = kKind,

@@ -4,6 +4,7 @@
 
 #include "batch/batch_page.h"
 #include "batch/run_result.h"
+#include "contingency/case_result.h"
 #include "contingency/network_diagram.h"
 #include "contingency/study_result.h"
 #include "report/html_sections.h"
@@ -40,6 +41,10 @@ std::string describe_outcome(const BatchDocument& document, const StudyResult& r
   std::string text =
       fmt::format("{} of {} cases{}{}.", format_count(std::ssize(result.cases)), format_count(document.task_count),
                   counts.empty() ? "" : ": ", format_verdict_counts(counts));
+  const auto trip_count = std::ranges::count_if(
+      result.cases, [](const auto& entry) { return entry.second.at("consequence") == get_name(Consequence::kTrip); });
+  if (trip_count > 0)
+    text += fmt::format(" A machine trips, slips a pole or overspeeds in {}.", format_count(trip_count));
   if (const Verdict verdict = get_json_verdict(result.study.at("base_case")); verdict != Verdict::kPass)
     text += fmt::format(" The base case, without a failure, is {}.", get_name(verdict));
   if (result.study.at("is_sample")) text += " They are a sample of the pairs.";
@@ -68,11 +73,19 @@ std::string describe_coverage(const StudyResult& result) {
   if (!study.at("is_sample"))
     return fmt::format("{} of {} single failures were each {}", format_count(covered_count),
                        format_count(failure_count), injection);
+  // A study of release 0.4.0 has the classes' sizes only in its cases.
+  std::int64_t listed_count = 0;
+  for (const auto& [index, entry] : result.cases)
+    listed_count += index % moments.size() == 0 ? entry.at("class_size").get<std::int64_t>() : 0;
+  const std::int64_t pair_count = study.value("classified_count", listed_count);
+  const std::int64_t omitted_count = failure_count * (failure_count - 1) / 2 - pair_count;
   return fmt::format(
-      "This is a sample. The {} single failures form {} pairs, in {} classes of equivalent pairs. One pair of each of "
-      "{} classes was {}",
-      format_count(failure_count), format_count(failure_count * (failure_count - 1) / 2),
-      format_count(study.at("contingency_counts").at("Pair")), format_count(covered_count), injection);
+      "This is a sample. The {} single failures form {} pairs{}, in {} classes of equivalent pairs. One pair of each "
+      "of "
+      "{} classes was {}{}",
+      format_count(failure_count), format_count(pair_count), omitted_count > 0 ? " within a station" : "",
+      format_count(study.at("contingency_counts").at("Pair")), format_count(covered_count), injection,
+      omitted_count > 0 ? fmt::format(" The other {} are in no class.", format_count(omitted_count)) : "");
 }
 
 PageTable make_coverage_table(const StudyResult& result, RankedCases ranked_cases) {

@@ -43,6 +43,8 @@ struct StudyPlan {
   static constexpr int kMaxCaseCount = 100'000;
 
   StudyDefinition definition;
+  /// Of the scenario as the user gave it, before any extension.
+  std::string input_checksum;
   BaseCase base;
   std::vector<Failure> failures;
   std::vector<Contingency> contingencies;

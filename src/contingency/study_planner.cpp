@@ -8,6 +8,7 @@
 #include "contingency/pair_classes.h"
 #include "contingency/premise_forecast.h"
 #include "core/error.h"
+#include "history/checksum.h"
 
 namespace peerex {
 namespace {
@@ -44,6 +45,7 @@ class MomentSelector {
     }
     if (plan_.base.dump) {
       add_moment("dump", find_middle(*plan_.base.dump, kNever));
+      add_station_dump_moments();
     } else {
       plan_.warnings.emplace_back("The scenario triggers no record, so no failure is injected in a dump.");
     }
@@ -60,6 +62,22 @@ class MomentSelector {
   Moment& add_moment(std::string_view name, TimeNs start_ns) {
     return plan_.moments.emplace_back(
         Moment{name, start_ns, std::max(scenario_.duration_ns, find_recovery_time(start_ns))});
+  }
+
+  /// A station of a cascade can dump at another time than the others.
+  void add_station_dump_moments() {
+    for (int station = 0; const std::optional<TimeInterval>& dump : plan_.base.station_dumps) {
+      const std::string name = get_station_name(station++);
+      const auto is_in_dump = [&](const Moment& moment) {
+        return moment.name == "dump" && dump->start_ns <= moment.start_ns && moment.start_ns < dump->end_ns;
+      };
+      if (!dump) {
+        plan_.warnings.push_back(
+            fmt::format("{} has no record, so no failure is injected in a dump of its own.", name));
+      } else if (std::ranges::none_of(plan_.moments, is_in_dump)) {
+        add_moment("dump", find_middle(*dump, kNever));
+      }
+    }
   }
 
   /// If the plant has recovered before the first disturbance, the remainder would only repeat the base case.
@@ -101,11 +119,22 @@ void add_base_warning(StudyPlan& plan) {
                                       findings.empty() ? "" : ": " + findings.front().get<std::string>()));
 }
 
+/// --set duration_ms can cut off events, which the base case and the forecast of the premise then lack.
+void add_later_event_warning(StudyPlan& plan) {
+  const TimeNs duration_ns = std::ranges::max(plan.moments, {}, &Moment::duration_ns).duration_ns;
+  if (duration_ns <= plan.base.scenario.duration_ns) return;
+  const Scenario longest = set_task_duration(plan.definition.base_task, duration_ns).load_scenario(false);
+  if (longest.events.size() == plan.base.scenario.events.size()) return;
+  plan.warnings.push_back(fmt::format("Cases run for up to {} ms, and so have events that follow duration_ms = {}.",
+                                      to_ms(duration_ns), to_ms(plan.base.scenario.duration_ns)));
+}
+
 }  // namespace
 
 StudyPlan make_study_plan(StudyDefinition definition, const BatchOptions& options) {
   StudyPlan plan{std::move(definition)};
   const Scenario scenario = plan.definition.base_task.load_scenario(true);
+  plan.input_checksum = compute_checksum_text(format_scenario(scenario));
   validate_moments(plan.definition, scenario);
   plan.failures = list_failures(scenario.plant, plan.definition.is_extended);
   if (plan.definition.has_pairs) {
@@ -122,6 +151,8 @@ StudyPlan make_study_plan(StudyDefinition definition, const BatchOptions& option
     throw InputError("{} or a file that it names changed during the base case", scenario.source_path);
   add_base_warning(plan);
   MomentSelector(plan).select_moments();
+  validate_case_count(plan.contingencies.size(), plan.moments.size());
+  add_later_event_warning(plan);
   std::ranges::move(forecast_premise_breaches(plan, options.job_count), std::back_inserter(plan.warnings));
   return plan;
 }

@@ -93,12 +93,15 @@ BatchJson describe_study(const StudyPlan& plan) {
   for (const auto& [name, start_ns, duration_ns] : plan.moments)
     moments.push_back({{"name", name}, {"at_ms", make_time_ms(start_ns)}, {"duration_ms", make_time_ms(duration_ns)}});
   BatchJson contingency_counts = BatchJson::object();
+  std::int64_t classified_count = 0;
   for (const Contingency& contingency : plan.contingencies) {
+    classified_count += contingency.class_size;
     const std::string kind = plan.definition.has_pairs ? "Pair" : plan.failures[contingency.failures.front()].kind;
     contingency_counts[kind] = contingency_counts.value(kind, 0) + 1;
   }
   return {{"scenario", plan.definition.base_task.scenario_path.string()},
           {"failure_count", plan.failures.size()},
+          {"classified_count", classified_count},
           {"failure_ms", make_time_ms(plan.get_failure_duration_ns())},
           {"is_sample", plan.definition.has_pairs},
           {"contingency_counts", contingency_counts},

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "core/command_text.h"
 #include "core/error.h"
 #include "core/file_lock.h"
 #include "history/buffer_recovery.h"
@@ -262,7 +263,8 @@ void remove_recovery_files(const std::filesystem::path& run_directory) {
 RecoveredHistory recover_history(const std::filesystem::path& run_directory) try {
   const std::filesystem::path buffer_path = get_row_buffer_path(run_directory);
   if (exists(buffer_path) && !is_abandoned(buffer_path)) {
-    throw EvidenceError("the plant in {} is still running; `peerex down` stops it", run_directory.string());
+    throw EvidenceError("the plant in {} is still running; {} stops it", run_directory.string(),
+                        format_plant_command("down", run_directory));
   }
   std::optional<WriteProgress> progress = read_write_progress(get_history_directory(run_directory));
   HistoryRecovery recovery = progress ? HistoryRecovery(get_history_directory(run_directory), std::move(*progress))

@@ -12,6 +12,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr const char* kUnrecordedText = "Not recorded by that release";
+
 struct PromiseText {
   std::string_view words;
   /// The metric that shows the promise with nothing excused.
@@ -22,10 +24,10 @@ struct PromiseText {
 /// Indexed by Promise.
 constexpr std::array<PromiseText, kPromises.size()> kPromiseTexts{{
     {"Control messages arrive within the deadline, also while all units dump their records over the same links.",
-     "max_control_latency_us", "{:.1f} µs"},
+     "max_raw_control_latency_us", "{:.1f} µs"},
     {"With any one controller or link lost, every healthy bridge gets a fresh valid command in every cycle. One missed "
      "cycle is a breach.",
-     "max_miss_run", "{:.0f} missed in a row"},
+     "max_raw_miss_run", "{:.0f} missed in a row"},
     {"Losing any one controller or link does not disturb the machine. Terminal voltage stays within 1% of setpoint.",
      "max_voltage_error_pct", "{:.2f}% from the setpoint"},
     {"A bridge never applies a command out of cycle order, nor one built from samples more than 2 cycles old. It holds "
@@ -47,15 +49,17 @@ struct ExceptionText {
   std::string_view words;
   std::string_view format = "{:.0f}";
   double threshold = 0;
+  /// Its key in the stored state of a campaign, if that is not `metric`.
+  std::string_view state_key = metric;
 };
 
 constexpr auto kExceptionTexts = std::to_array<ExceptionText>({
     {"excused_late_count", "Late control messages of a faulty node, within the delay that its fault adds"},
     {"excused_loss_count", "Control messages that a faulty node, or a fault on both LANs, lost"},
     {"excused_miss_count", "Cycles missed by a unit's one faulty bridge"},
-    {"max_voltage_error_pct",
-     "Voltage over 1% from its setpoint, which a grid event or a setpoint change excuses by its own size", "{:.2f}%",
-     1},
+    {"max_excused_voltage_error_pct",
+     "Voltage over 1% from its setpoint, which a grid event or a setpoint change excuses by its own size", "{:.2f}%", 1,
+     "max_voltage_error_pct"},
     {"setpoints_refused", "Setpoints that were refused, and never applied"},
     {"setpoints_unknown", "Setpoints without an acknowledgement"},
     {"waived_match_count", "Starts without a match, because no frame of a driving peer could arrive"},
@@ -73,11 +77,16 @@ constexpr auto kExceptionTexts = std::to_array<ExceptionText>({
 
 std::string format_count(std::int64_t count) { return fmt::to_string(fmt::group_digits(count)); }
 
-/// Keeps the entry with the higher `rank`; of equal ones, that of the run whose name sorts first.
+/// Has four significant digits, or all before the point.
+std::string format_value(double value) {
+  return value < 1000 ? fmt::format("{:.4g}", value) : format_count(std::llround(value));
+}
+
+/// Keeps the entry with the higher `rank`, then `value`; of equal ones, that of the run whose name sorts first.
 void keep_worst(json& worst, const json& candidate) {
   const auto get_key = [](const json& entry) {
     const auto& name = entry.at("run").get_ref<const std::string&>();
-    return std::tuple(-entry.at("rank").get<double>(), name.size(), std::string_view(name));
+    return std::tuple(-entry.at("rank").get<double>(), -entry.value("value", 0.0), name.size(), std::string_view(name));
   };
   if (worst.is_null() || get_key(candidate) < get_key(worst)) worst = candidate;
 }
@@ -128,10 +137,11 @@ std::string describe_least_margin(const json& entry) {
   const double value = entry.at("value");
   const double limit = entry.at("limit");
   if (limit == 0 && value == 0) return "No breach";
-  if (limit == 0) return add_run_name(fmt::format("{:.0f} breach{}", value, value == 1 ? "" : "es"), entry);
-  return add_run_name(fmt::format("{:.1f}%. {}: {:.4g} of {:g}", -entry.at("rank").get<double>(),
-                                  format_identifier(entry.at("quantity").get<std::string>()), value, limit),
-                      entry);
+  if (limit == 0) return add_run_name(fmt::format("{} breach{}", format_value(value), value == 1 ? "" : "es"), entry);
+  return add_run_name(
+      fmt::format("{:.1f}%. {}: {} of {}", -entry.at("rank").get<double>(),
+                  format_identifier(entry.at("quantity").get<std::string>()), format_value(value), format_value(limit)),
+      entry);
 }
 
 /// The base case is named only if it has not passed.
@@ -152,19 +162,25 @@ json summarise_run(std::string_view name, const FirstPage::Json& run) {
     return metrics.contains(key) && metrics[key].is_number() ? metrics[key].get<double>() : 0;
   };
   json part{{"verdicts", {{run.at("verdict").get<std::string>(), 1}}}};
+  // Runs of earlier releases have fewer metrics.
+  const auto has_metric = [&](std::string_view key) {
+    if (!metrics.empty() && !metrics.contains(key)) part["unrecorded"][key] = 1;
+    return metrics.contains(key);
+  };
   for (const Promise promise : kPromises) {
     const Json& outcome = run.at("promises").at(get_name(promise));
     const std::string verdict = outcome.at("verdict");
     json& summary = part["promises"][get_name(promise)] = {{"verdicts", {{verdict, 1}}}};
     if (verdict == get_name(Verdict::kNoVerdict) || verdict == get_name(Verdict::kNotExercised)) continue;
-    summary["raw"] = {{"run", name}, {"rank", get_metric(kPromiseTexts[static_cast<std::size_t>(promise)].raw_metric)}};
+    const std::string_view raw_metric = kPromiseTexts[static_cast<std::size_t>(promise)].raw_metric;
+    if (has_metric(raw_metric)) summary["raw"] = {{"run", name}, {"rank", get_metric(raw_metric)}};
     if (!outcome.value("margin_pct", Json()).is_number()) continue;
     summary["margin"] = {{"run", name}, {"rank", -outcome["margin_pct"].get<double>()}};
     for (const char* const key : {"quantity", "value", "limit"}) summary["margin"][key] = outcome.at(key);
   }
   for (const ExceptionText& exception : kExceptionTexts) {
-    if (const double value = get_metric(exception.metric); value > exception.threshold)
-      part["exceptions"][exception.metric] = {{"run_count", 1}, {"largest", {{"run", name}, {"rank", value}}}};
+    if (const double value = get_metric(exception.metric); has_metric(exception.metric) && value > exception.threshold)
+      part["exceptions"][exception.state_key] = {{"run_count", 1}, {"largest", {{"run", name}, {"rank", value}}}};
   }
   return part;
 }
@@ -219,7 +235,9 @@ void FirstPage::add_to_page(const ReportScope& scope, HtmlPage& page) const {
     json& summary = state["promises"][get_name(promise)];
     promises.rows.push_back(
         {std::string(get_name(promise)), std::string(text.words), describe_promise_verdicts(summary, has_one_run),
-         describe_figure(text.raw_format, summary["raw"]), describe_least_margin(summary["margin"])});
+         state["unrecorded"].contains(text.raw_metric) ? kUnrecordedText
+                                                       : describe_figure(text.raw_format, summary["raw"]),
+         describe_least_margin(summary["margin"])});
   }
   page.add_table(promises);
   page.add_paragraph("A margin is the unused share of a limit, after the exceptions below.");
@@ -227,7 +245,12 @@ void FirstPage::add_to_page(const ReportScope& scope, HtmlPage& page) const {
   PageTable exceptions{{"Exception", has_one_run ? "Amount" : "Largest amount"}, {}, true};
   if (!has_one_run) exceptions.headings.push_back(format_identifier(scope.noun + "s"));
   for (const ExceptionText& exception : kExceptionTexts) {
-    const json& use = state["exceptions"][exception.metric];
+    if (state["unrecorded"].contains(exception.metric)) {
+      exceptions.rows.push_back({std::string(exception.words), {kUnrecordedText}});
+      exceptions.rows.back().resize(exceptions.headings.size(), {""});
+      continue;
+    }
+    const json& use = state["exceptions"][exception.state_key];
     if (use.is_null()) continue;
     exceptions.rows.push_back({std::string(exception.words), describe_figure(exception.format, use.at("largest"))});
     if (!has_one_run) exceptions.rows.back().emplace_back(format_count(use.at("run_count")));

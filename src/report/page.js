@@ -82,6 +82,12 @@ function scaleTablesForPaper() {
   }
 }
 
+/** Returns the number with which a cell begins. Cells without one sort after all others. @param {string} text */
+function parseNumber(text) {
+  const value = parseFloat(text.replaceAll(",", ""));
+  return Number.isNaN(value) ? Infinity : value;
+}
+
 /** @param {HTMLTableCellElement} heading */
 function sortTable(heading) {
   const table = heading.closest("table");
@@ -91,7 +97,7 @@ function sortTable(heading) {
   heading.setAttribute("aria-sort", sign > 0 ? "ascending" : "descending");
   const rows = Array.from(table.tBodies[0].rows).sort((first, second) => {
     const [left, right] = [first, second].map((row) => row.cells[heading.cellIndex].textContent ?? "");
-    return sign * (Number(left) - Number(right) || left.localeCompare(right));
+    return sign * (parseNumber(left) - parseNumber(right) || left.localeCompare(right));
   });
   rows.forEach((row) => table.tBodies[0].append(row));
 }

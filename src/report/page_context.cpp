@@ -48,6 +48,8 @@ constexpr auto kMetricLabels = std::to_array<std::pair<std::string_view, std::st
     {"max_control_latency_a_us", "Largest control latency on LAN A (µs)"},
     {"max_control_latency_b_us", "Largest control latency on LAN B (µs)"},
     {"max_miss_run", "Most cycles missed in a row"},
+    {"max_raw_control_latency_us", "Largest control latency, including that of faulty nodes (µs)"},
+    {"max_raw_miss_run", "Most cycles missed in a row, including those of an unhealthy bridge"},
     {"max_twin_deviation_pct", "Largest deviation from the twin (%)"},
     {"max_setpoint_apply_cycles", "Longest time from an acknowledgement to its application (cycles)"},
     {"max_setpoint_reply_us", "Longest time to acknowledge a setpoint (µs)"},

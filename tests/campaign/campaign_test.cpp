@@ -156,6 +156,8 @@ TEST(Campaign, RepeatsAStoredCrashWhenItIsResumed) {
   CampaignOptions options{{.output_directory = directory.get_path(), .resume_existing = true},
                           {.run_count = 1, .overrides = {"plant.unit_count=1", "duration_ms=50"}}};
   options.create_node = [](const BootContext&) -> std::unique_ptr<Node> { throw std::bad_alloc(); };
+  ASSERT_EQ(run_campaign(options).get_verdict(), Verdict::kNoVerdict);
+  options.create_node = [](const BootContext&) -> std::unique_ptr<Node> { throw std::logic_error("a defect"); };
   ASSERT_EQ(run_campaign(options).get_verdict(), Verdict::kFail);
   options.create_node = nullptr;
   EXPECT_EQ(run_campaign(options).get_verdict(), Verdict::kPass);

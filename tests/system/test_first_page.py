@@ -30,9 +30,27 @@ def test_first_page_has_margins_checksums_and_only_the_exceptions_that_were_used
     assert rows["deadline"][1:3] == ["pass", f"{latency_us:.1f} µs"]
     assert rows["deadline"][3].startswith(f"{100 - latency_us / 4:.1f}%")
     assert rows["Cycles missed by a unit's one faulty bridge"] == ["30"]
+    assert rows["freshness"][2] == "30 missed in a row"
     assert "Records that were reported lost" not in rows
     assert f"Program</dt><dd>{compute_checksum(PROGRAM)}<" in page
     assert f"Input</dt><dd>{compute_checksum('run/replay.toml')}, of replay.toml" in page
+
+
+def test_voltage_exception_is_the_largest_excused_excursion():
+    _, _, rows = read_first_page("""duration_ms = 6000
+        plant.unit_count = 1
+        event = [{at_ms = 200, type = "grid_fault", reactance_pu = 0.1, duration_ms = 50}]""")
+    [amount] = next(cells for name, cells in rows.items() if name.startswith("Voltage over 1%"))
+    assert amount == f"{max(excursion['max_error_pct'] for excursion in read_report('run')['excursions']):.2f}%"
+
+
+def test_study_names_its_trips_on_the_first_page():
+    scenario = write_scenario("""duration_ms = 1000
+        plant = {unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2}
+        generator = {setpoint_pu = 1.05, overvoltage_trip_pu = 1.04, overvoltage_delay_s = 0.5}""")
+    run_peerex("contingency", scenario, "--at-ms", 50, "--jobs", 2, "--output", "study", expected_status=1)
+    page = Path("study/contingency.html").read_text().partition("</section>")[0]
+    assert re.search(r"(\d+) of \1 cases: \1 fail. A machine trips, slips a pole or overspeeds in \1\.", page)
 
 
 def test_cascade_names_the_station_and_the_port_of_a_breach():

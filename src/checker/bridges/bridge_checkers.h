@@ -29,8 +29,9 @@ class FreshnessChecker {
   /// Returns the cycles that the bridge missed while it was unhealthy. They are no breach by themselves.
   [[nodiscard]] const IntervalSet& get_unhealthy_misses() const { return unhealthy_misses_; }
   [[nodiscard]] CarriedEvidence::MissCount get_miss_count() const {
-    return next_cycle_ == earlier_misses_.end_cycle ? earlier_misses_
-                                                    : CarriedEvidence::MissCount{next_cycle_, miss_run_, bridge_};
+    return next_cycle_ == earlier_misses_.end_cycle
+               ? earlier_misses_
+               : CarriedEvidence::MissCount{next_cycle_, miss_run_, bridge_, 0, raw_miss_run_};
   }
 
  private:
@@ -51,6 +52,7 @@ class FreshnessChecker {
   Cycle end_cycle_;
   Cycle last_command_cycle_ = kNoCycle;
   std::int64_t miss_run_ = 0;
+  std::uint32_t raw_miss_run_ = 0;
   /// At the end of the previous check.
   CarriedEvidence::MissCount earlier_misses_;
 };

@@ -117,7 +117,10 @@ void FreshnessChecker::add_missing_rows(Cycle end_cycle) {
 }
 
 void FreshnessChecker::add_cycle(std::string_view miss_reason) {
-  if (next_cycle_ == earlier_misses_.end_cycle) miss_run_ = earlier_misses_.cycle_count;
+  if (next_cycle_ == earlier_misses_.end_cycle) {
+    miss_run_ = earlier_misses_.cycle_count;
+    raw_miss_run_ = earlier_misses_.raw_cycle_count;
+  }
   const TimeNs time_ns = evidence_.get_cycle_start_ns(next_cycle_++);
   // A fault that starts just after the nominal instant can still precede the firing, by the bridge's clock error.
   const TimeInterval firing_times{time_ns, time_ns + clock_error_ns_ + 1};
@@ -125,8 +128,10 @@ void FreshnessChecker::add_cycle(std::string_view miss_reason) {
   const bool is_excused = is_unhealthy && !excess_faults_.overlaps(firing_times);
   if (!is_excused) log_.add_checks(1);
   miss_run_ = miss_reason.empty() || is_excused ? 0 : miss_run_ + 1;
+  raw_miss_run_ = miss_reason.empty() ? 0 : raw_miss_run_ + 1;
   if (miss_reason.empty()) return;
 
+  raise_maximum(metrics_.max_raw_miss_run, raw_miss_run_, time_ns, [&] { return evidence_.get_node_name(bridge_); });
   ++(is_excused ? metrics_.excused_miss_count : metrics_.missed_cycle_count);
   if (!is_excused) {
     raise_maximum(metrics_.max_miss_run, static_cast<double>(miss_run_), time_ns,

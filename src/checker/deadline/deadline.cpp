@@ -86,6 +86,7 @@ class DeadlineChecker {
                                  station_.faults.find_loss_probability(failure.sender, failure.receiver, time_ns)))) {
       --pair_count_;
       ++(is_lost ? metrics_.excused_loss_count : metrics_.excused_late_count);
+      if (!is_lost) raise_latency(metrics_.max_raw_control_latency_us, failure.latency_ns, time_ns, failure.receiver);
       return;
     }
     const TimeInterval interval{time_ns, time_ns + deadline_ns_};
@@ -152,7 +153,12 @@ class DeadlineChecker {
 
   void raise_latency(TimeNs latency_ns, TimeNs time_ns, NodeId receiver) {
     log_.add_value("control_latency_us", to_us(latency_ns), to_us(deadline_ns_));
-    raise_maximum(metrics_.max_control_latency_us, to_us(latency_ns), time_ns,
+    raise_latency(metrics_.max_control_latency_us, latency_ns, time_ns, receiver);
+    raise_latency(metrics_.max_raw_control_latency_us, latency_ns, time_ns, receiver);
+  }
+
+  void raise_latency(Maximum& maximum, TimeNs latency_ns, TimeNs time_ns, NodeId receiver) {
+    raise_maximum(maximum, to_us(latency_ns), time_ns,
                   [&] { return receiver == kNoNode ? get_name() : evidence_.get_node_name(receiver); });
   }
 

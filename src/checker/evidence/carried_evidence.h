@@ -63,7 +63,9 @@ struct CarriedEvidence {
     Cycle end_cycle = kNoCycle;
     std::int64_t cycle_count = 0;
     NodeId bridge = kNoNode;
-    std::array<std::uint8_t, 6> padding{};
+    std::uint16_t padding = 0;
+    /// Including those that the premise excuses.
+    std::uint32_t raw_cycle_count = 0;
   };
   /// A range of the samples of one record.
   struct RecordChecksum {

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "core/command_text.h"
 #include "core/directory_change.h"
 #include "core/error.h"
 #include "core/file_lock.h"
@@ -84,13 +85,17 @@ PlantDirectory PlantDirectory::get_next_ended_run() const {
   return PlantDirectory(get_state_directory() / "ended" / std::to_string(number));
 }
 
+std::string PlantDirectory::format_command(std::string_view arguments) const {
+  return format_plant_command(arguments, find_cascade().value_or(*this).get_path());
+}
+
 FileDescriptor PlantDirectory::acquire_lock() const try {
   if (!has_state() && exists(path_ / "replay.toml"))
     throw InputError("directory {} holds the results of `peerex run`; choose another", path_.string());
   create_durable_directories(get_state_directory());
   FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
   if (!try_lock_file(lock, LockMode::kExclusive, kLockTimeout))
-    throw InputError("a plant is already running in {}; `peerex down` stops it", path_.string());
+    throw InputError("a plant is already running in {}; {} stops it", path_.string(), format_command("down"));
   complete_directory_change(path_);
   return lock;
 } catch (const std::system_error& error) {
@@ -104,10 +109,11 @@ bool PlantDirectory::is_running(std::chrono::milliseconds exit_timeout) const {
 void PlantDirectory::require_running() const {
   if (is_running()) return;
   if (has_state() && !read_state().has_finished) {
-    throw InputError("the plant in {} was killed or has failed; see {}, and start it again with `peerex up`",
-                     path_.string(), get_log_path().string());
+    throw InputError("the plant in {} was killed or has failed; see {}, and start it again with {}", path_.string(),
+                     get_log_path().string(), format_command("up"));
   }
-  throw InputError("no plant is running in {}; start one with `peerex up`, or pass --directory", path_.string());
+  throw InputError("no plant is running in {}; start one with {}, or pass another --directory", path_.string(),
+                   format_command("up"));
 }
 
 FileDescriptor PlantDirectory::open_run_handle() const {

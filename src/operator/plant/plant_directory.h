@@ -66,6 +66,9 @@ class PlantDirectory {
   /// Returns the directory of the cascade if this is that of one of its stations.
   [[nodiscard]] std::optional<PlantDirectory> find_cascade() const;
 
+  /// Returns format_plant_command() for this plant, or for its cascade.
+  [[nodiscard]] std::string format_command(std::string_view arguments) const;
+
   /// Returns the runs that a return to a snapshot has ended, oldest first. Their numbers are their file names.
   [[nodiscard]] std::vector<PlantDirectory> list_ended_runs() const;
   [[nodiscard]] PlantDirectory get_next_ended_run() const;

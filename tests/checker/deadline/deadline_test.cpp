@@ -119,8 +119,10 @@ TEST(Deadline, ExcusesOnlyTheDelayThatTheFaultOfANodeCanAdd) {
       SCOPED_TRACE(fmt::format("{}: {} us", fault, latency_us));
       SyntheticRun run(fmt::format("event = [{{at_ms = 0, {}}}]", fault));
       run.add_delivery_failure("u01.s1", "u01.c2", 100.05, latency_us * 1000);
-      EXPECT_EQ(run.write_and_check().get_promise(Promise::kDeadline).verdict,
+      const CheckResult result = run.write_and_check();
+      EXPECT_EQ(result.get_promise(Promise::kDeadline).verdict,
                 latency_us > limit_us ? Verdict::kFail : Verdict::kPass);
+      EXPECT_EQ(result.metrics.max_raw_control_latency_us.value, latency_us);
     }
   }
 }
