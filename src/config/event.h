@@ -76,10 +76,14 @@ enum class RetryPolicy : std::uint8_t {
   kFirst,
   kRetry,
   kAbandoned,
-  kConditional
+  kConditional,
+  kExpired,
+  kOvertaken,
+  kShed
 };
 constexpr auto get_enum_names(RetryPolicy) {
-  return make_names("listed", "none", "possible", "impossible", "first", "retry", "abandoned", "conditional");
+  return make_names("listed", "none", "possible", "impossible", "first", "retry", "abandoned", "conditional", "expired",
+                    "overtaken", "shed");
 }
 
 inline constexpr std::size_t kMaxRequestIdBytes = 64;

@@ -80,8 +80,17 @@ enum class AttemptKind : std::uint8_t {
   kRetry = 6,      ///< An earlier attempt has ended, and this one must not replace a setpoint that is newer than that.
   kAbandoned = 7,  ///< The attempt changes nothing: it reports that another one has been answered `unknown`.
   kConditional = 8,  ///< The only attempt. It must not replace a setpoint that is newer than the version in its id.
+  kExpired = 9,      ///< As kAbandoned, and the unit has had a newer setpoint since that other attempt.
+  /// The next two get no reply. They concern the gateway's attempts with this request id that have no version yet.
+  kOvertaken = 10,  ///< Such an attempt must get a lower version than any request from now on, or end.
+  kShed = 11,       ///< The same, and one that is still queued ends.
 };
 
+/// Returns whether it only tells the gateway about another attempt, and never writes.
+[[nodiscard]] constexpr bool is_notice(AttemptKind kind) {
+  return kind == AttemptKind::kAbandoned || kind >= AttemptKind::kExpired;
+}
+[[nodiscard]] constexpr bool is_order_notice(AttemptKind kind) { return kind >= AttemptKind::kOvertaken; }
 [[nodiscard]] constexpr bool has_request_id(AttemptKind kind) {
   return kind != AttemptKind::kAnonymous && kind != AttemptKind::kRead;
 }

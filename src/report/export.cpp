@@ -7,6 +7,7 @@
 #include "config/alarm_names.h"
 #include "config/ratings.h"
 #include "core/parallel_tasks.h"
+#include "history/run_info.h"
 #include "report/bus_voltage.h"
 #include "report/csv_writer.h"
 
@@ -96,15 +97,22 @@ class TableExporter {
 
   void export_window_setpoints(const StoredRun& run) const {
     // A reply can be among the missing rows of a damaged history.
-    const std::string_view missing_reply_reason = run_.get_damage().empty() ? "no_reply" : "damaged_history";
-    for (const RequestAttempt& attempt : read_request_attempts(run)) {
+    std::string_view missing_reply_reason = run_.get_damage().empty() ? "no_reply" : "damaged_history";
+    // A replay has computed some time beyond its window.
+    TimeInterval window = run.get_window();
+    if (!run.is_recovered() && !run.get_info().replayed_run.empty() && window.end_ns < run.get_scenario().duration_ns) {
+      window.end_ns = run.get_scenario().duration_ns;
+      missing_reply_reason = "end_of_replay";
+    }
+    for (const RequestAttempt& attempt : read_request_attempts(run.copy_window(window))) {
       const ClientRequest& request = attempt.request;
       const bool is_selected = matches_unit(request.unit) ||
                                (filter_.node == attempt.gateway && filter_.unit.value_or(request.unit) == request.unit);
-      if (!is_selected || !filter_.window.contains(attempt.sent_ns)) continue;
-      const std::string_view reason = request.kind == AttemptKind::kAbandoned ? "abandoned"
-                                      : attempt.has_reply()                   ? get_name(attempt.reply.reason)
-                                                                              : missing_reply_reason;
+      if (!is_selected || !filter_.window.contains(attempt.sent_ns) || !run.get_window().contains(attempt.sent_ns))
+        continue;
+      const std::string_view reason = is_notice(request.kind) ? "abandoned"
+                                      : attempt.has_reply()   ? get_name(attempt.reply.reason)
+                                                              : missing_reply_reason;
       const std::string_view result =
           attempt.reply.reason == ReplyReason::kNotParticipating ? "skipped" : get_name(attempt.reply.result);
       export_row(attempt.request_id, get_unit_name(request.unit), request.value_pu, to_us(attempt.sent_ns),

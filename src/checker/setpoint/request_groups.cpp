@@ -12,7 +12,7 @@ bool is_conflict(const RequestAttempt& attempt) { return attempt.reply.reason ==
 bool can_propose_binding(const RequestAttempt& attempt) {
   const ClientRequest& request = attempt.request;
   const bool is_lookup = request.kind == AttemptKind::kRetry && request.version_tag == 0;
-  return !is_lookup && request.kind != AttemptKind::kAbandoned && !is_conflict(attempt) &&
+  return !is_lookup && !is_notice(request.kind) && !is_conflict(attempt) &&
          attempt.reply.reason != ReplyReason::kInvalidValue;
 }
 
@@ -47,7 +47,8 @@ void IdAttempts::add_attempt(const RequestAttempt& attempt, TimeNs crash_ns) {
   if (!attempt.has_reply() && crash_ns == attempt.sent_ns) unread_attempts.insert(&attempt);
   if (first_unknown == nullptr && attempt.reply.result == SetpointResult::kUnknown &&
       !unread_attempts.contains(&attempt) &&
-      (attempt.reply.reason != ReplyReason::kRequestIdExpired || attempt.request.kind == AttemptKind::kRetry))
+      (attempt.reply.reason != ReplyReason::kRequestIdExpired || attempt.request.kind == AttemptKind::kRetry ||
+       is_notice(attempt.request.kind)))
     first_unknown = &attempt;
   RequestGroup& group = groups[get_content_key(attempt)];
   if (group.first == nullptr) group.first = &attempt;

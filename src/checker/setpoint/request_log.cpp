@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <unordered_map>
+#include <utility>
 
 namespace peerex {
 namespace {
@@ -13,6 +14,23 @@ constexpr std::size_t kQueueCapacity = 128;
 using RequestQueues = std::map<std::pair<NodeId, UnitId>, std::vector<TimeInterval>>;
 
 bool was_queued(const ClientReply& reply) { return reply.reason != ReplyReason::kOverloaded; }
+
+/// Replaces the notices by RequestAttempt::is_overtaken.
+void apply_order_notices(std::vector<RequestAttempt>& attempts) {
+  const auto is_notice_row = [](const RequestAttempt& attempt) { return is_order_notice(attempt.request.kind); };
+  if (std::ranges::none_of(attempts, is_notice_row)) return;
+  std::map<std::tuple<NodeId, UnitId, std::uint64_t>, std::vector<RequestAttempt*>> unmarked_attempts;
+  for (RequestAttempt& attempt : attempts) {
+    auto& earlier_attempts = unmarked_attempts[{attempt.gateway, attempt.request.unit, attempt.request.request_key}];
+    if (!is_notice_row(attempt)) {
+      earlier_attempts.push_back(&attempt);
+      continue;
+    }
+    for (RequestAttempt* earlier : std::exchange(earlier_attempts, {}))
+      earlier->is_overtaken |= earlier->replied_ns >= attempt.sent_ns;
+  }
+  std::erase_if(attempts, is_notice_row);
+}
 
 /// `attempts` includes the reads, and `queues` has the requests that precede them.
 void set_queue_starts(std::span<RequestAttempt> attempts, RequestQueues& queues) {
@@ -69,6 +87,7 @@ std::vector<RequestAttempt> read_request_attempts(const StoredRun& run, std::vec
       attempts[found->second].reply = reply;
     });
   }
+  apply_order_notices(attempts);
   set_queue_starts(attempts, queues);
   std::erase_if(attempts, [](const RequestAttempt& attempt) { return attempt.request.kind == AttemptKind::kRead; });
   return attempts;

@@ -22,6 +22,8 @@ struct RequestAttempt {
   /// For the reason kOverloaded: when the oldest of the 128 unanswered requests before it was sent. kNever if there
   /// were fewer for this unit and gateway.
   TimeNs queue_start_ns = kNever;
+  /// Before the reply, its gateway was told that a much later write for the unit has arrived.
+  bool is_overtaken = false;
 
   [[nodiscard]] bool has_reply() const { return replied_ns != kNever; }
   [[nodiscard]] bool is_in_flight() const { return !has_reply() && reply.attempt_id != kWithheldReplyId; }

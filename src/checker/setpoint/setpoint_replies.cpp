@@ -58,6 +58,12 @@ bool is_valid_request(const RegulatorConfig& regulator, const ClientRequest& req
   return false;
 }
 
+/// Returns whether `attempt` has written nothing in favour of a much later write, or waits for the sync of that result.
+bool has_yielded(const RequestAttempt& attempt) {
+  return attempt.is_overtaken &&
+         (!attempt.has_reply() || (attempt.reply.reason == ReplyReason::kTimeout && attempt.reply.version == 0));
+}
+
 class ReplyChecker {
  public:
   ReplyChecker(const UnitEvidence& evidence, CheckMetrics& metrics, PromiseLog& log)
@@ -97,7 +103,7 @@ class ReplyChecker {
 
   /// Requires the attempts in the order in which they were sent.
   void check_attempt(const RequestAttempt& attempt) {
-    if (attempt.request.kind == AttemptKind::kAbandoned) return;
+    if (is_notice(attempt.request.kind)) return;
     if (attempt.is_acknowledged()) {
       TimeNs& progress_ns = progress_times_ns_[attempt.gateway];
       progress_ns = std::max(progress_ns, attempt.replied_ns);
@@ -501,7 +507,7 @@ class ReplyChecker {
   /// An attempt that is still queued at the end has its full time after `queued_ns`, when those before it had ended.
   /// `sync_ns` extends the time limit.
   void check_progress(const RequestAttempt& attempt, TimeNs queued_ns, TimeNs sync_ns) {
-    if (was_queue_full(attempt)) return;
+    if (was_queue_full(attempt) || has_yielded(attempt)) return;
     const TimeInterval interval{attempt.sent_ns, get_reply_limit(attempt) + sync_ns};
     if (interval.end_ns + queued_ns >= evidence_.station.window.end_ns ||
         !is_gateway_healthy(attempt.gateway, interval))

@@ -3,6 +3,7 @@
 #include "checker/promises.h"
 #include "checker/setpoint/request_groups.h"
 #include "config/unit_ids.h"
+#include "core/request_id.h"
 
 namespace peerex {
 namespace {
@@ -30,6 +31,19 @@ bool may_lack_statuses(const StationEvidence& station, const RequestAttempt& att
          });
 }
 
+/// Returns when the request was sent whose version the declared `attempt` names, or -1 if the evidence does not show
+/// that every earlier request has a lower one. After a restart of the whole plant, versions can lead plant time; only
+/// one in a station's mode then exceeds those of the other units.
+TimeNs find_named_request_ns(const UnitEvidence& evidence, const RequestAttempt& attempt) {
+  const std::vector<RequestAttempt>& attempts = evidence.station.attempts[evidence.unit];
+  const auto named = std::ranges::find_if(attempts, [&](const RequestAttempt& other) {
+    return other.is_acknowledged() && hash_version(other.reply.version) == attempt.request.version_tag;
+  });
+  const bool is_ordered =
+      named != attempts.end() && !may_be_retry(named->request.kind) && is_station_mode(named->request.mode);
+  return is_ordered ? named->sent_ns : -1;
+}
+
 }  // namespace
 
 bool has_station_conflict(const UnitEvidence& evidence, const RequestAttempt& attempt) {
@@ -44,8 +58,7 @@ bool may_be_overtaken(const UnitEvidence& evidence, const RequestAttempt& attemp
   return (is_joint(attempt.request.mode) || attempt.request.kind == AttemptKind::kConditional) &&
          std::ranges::any_of(evidence.station.attempts[evidence.unit], [&](const RequestAttempt& other) {
            return other.sent_ns < attempt.replied_ns && other.replied_ns > attempt.sent_ns &&
-                  other.request.kind != AttemptKind::kAbandoned &&
-                  other.request.request_key != attempt.request.request_key;
+                  !is_notice(other.request.kind) && other.request.request_key != attempt.request.request_key;
          });
 }
 
@@ -57,15 +70,15 @@ bool may_expire_by_other_request(const UnitEvidence& evidence, const RequestAtte
   if (!is_station_mode(request.mode) ||
       (!is_declared && (request.kind != AttemptKind::kRetriable || &first == &attempt)))
     return false;
-  // The version that a declared attempt names can be of any age.
-  const TimeNs start_ns = is_declared ? -1 : first.sent_ns - kConcurrencyCycleCount * evidence.cycle_ns;
+  const TimeNs start_ns = (is_declared ? find_named_request_ns(evidence, attempt) : first.sent_ns) -
+                          kConcurrencyCycleCount * evidence.cycle_ns;
   if (start_ns < station.window.start_ns && (station.window.start_ns > 0 || station.plant.has_used_disks)) return true;
   const auto may_be_newer = [&](const RequestAttempt& other) {
     // One part of a conditional request that fails cancels the others.
     if (other.request.request_key == request.request_key)
       return request.kind == AttemptKind::kConditional && other.request.unit != request.unit &&
              other.reply.reason == ReplyReason::kRequestIdExpired;
-    if (other.replied_ns < start_ns || other.request.kind == AttemptKind::kAbandoned) return false;
+    if (other.replied_ns < start_ns || is_notice(other.request.kind)) return false;
     const bool may_leave_binding = other.request.unit == request.unit && has_request_id(other.request.kind) &&
                                    (!other.is_acknowledged() || other.replied_ns > attempt.sent_ns);
     return may_leave_binding || (is_joint(request.mode) && is_joint(other.request.mode) &&

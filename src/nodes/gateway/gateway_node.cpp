@@ -14,14 +14,29 @@ constexpr std::int64_t kMaxQueuedRequestAgeCycles = 100;
 /// Exceeds the difference between the two gateways' copies of the steady clock.
 constexpr Cycle kMaxVersionClockSkewCycles = 16;
 
-/// Returns the longest time from a poll to a reply of `unit` on idle links.
-std::int64_t get_max_idle_delay_cycles(const PlantConfig& plant, NodeId gateway, UnitId unit) {
+TimeNs get_max_path_delay_ns(const PlantConfig& plant, NodeId gateway, UnitId unit) {
   TimeNs delay_ns = 0;
   for (int index = 0; index < int{kControllersPerUnit}; ++index) {
     const NodeId controller = plant.layout.get_node(NodeRole::kController, unit, index);
     delay_ns = std::max(delay_ns, get_path_delay_ns(plant, gateway, controller));
   }
-  return get_round_trip_cycles(plant.timing) + 2 * ceil_div(delay_ns, from_us(plant.timing.cycle_us));
+  return delay_ns;
+}
+
+/// Returns the longest time from a poll to a reply of `unit` on idle links.
+std::int64_t get_max_idle_delay_cycles(const PlantConfig& plant, NodeId gateway, UnitId unit) {
+  return get_round_trip_cycles(plant.timing) +
+         2 * ceil_div(get_max_path_delay_ns(plant, gateway, unit), from_us(plant.timing.cycle_us));
+}
+
+/// It covers both gateways, because a conditional attempt waits out the timeouts of the other one too.
+Cycle get_link_delay_cycles(const PlantConfig& plant, UnitId unit) {
+  TimeNs delay_ns = 0;
+  for (int index = 0; index < plant.layout.gateway_count; ++index) {
+    const NodeId gateway = plant.layout.get_node(NodeRole::kGateway, kNoUnit, index);
+    delay_ns = std::max(delay_ns, get_max_path_delay_ns(plant, gateway, unit));
+  }
+  return delay_ns / from_us(plant.timing.cycle_us);
 }
 
 }  // namespace
@@ -36,11 +51,13 @@ GatewayNode::GatewayNode(const BootContext& context)
       joint_orders_(context, core_.get_participant(), monitor_),
       writer_(context),
       request_ids_(context, core_.get_participant()),
-      queues_(context.plant.layout.unit_count,
-              RequestQueue(context.plant, context.plant.layout.get_role_index(node_), incarnation_)),
       reply_load_(context.plant, node_) {
-  for (const UnitId unit : get_unit_ids(context.plant.layout))
+  for (const UnitId unit : get_unit_ids(context.plant.layout)) {
+    queues_.emplace_back(context.plant, context.plant.layout.get_role_index(node_), incarnation_,
+                         get_link_delay_cycles(context.plant, unit));
     poll_limiters_.emplace_back(get_max_idle_delay_cycles(context.plant, node_, unit));
+  }
+  record_earlier_versions();
   if (context.disk.has_unreadable_file()) core_.set_alarm(Alarm::kStoreDamaged, context.node, true);
 }
 
@@ -64,6 +81,7 @@ void GatewayNode::step(const StepInput& input, std::span<const StorageCompletion
   joint_orders_.step(now_);
   write_files();
   report_results(output);
+  if (input.client_requests.size() < kMaxClientRequestsPerStep) record_earlier_versions();
   core_.end_step(output);
 }
 
@@ -76,18 +94,24 @@ void GatewayNode::start_steady_clock() {
 }
 
 void GatewayNode::accept_request(const ClientRequest& request, std::int64_t max_age_cycles) {
+  if (is_order_notice(request.kind)) {
+    if (request.unit < queues_.size()) queues_[request.unit].add_order_notice(request, now_, max_age_cycles);
+    return;
+  }
   const bool is_valid = request.unit < queues_.size() &&
                         (request.kind == AttemptKind::kRead ||
                          is_valid_setpoint(plant_->units[request.unit].regulator, request.mode, request.value_pu));
-  request_ids_.add_request(request);
+  request_ids_.add_request(request, get_version_limit(request.unit, max_age_cycles));
   if (request.unit >= queues_.size() || (!is_valid && !may_have_been_valid(request, *plant_))) {
     new_results_.push_back({request.attempt_id, 0, request.unit, SetpointResult::kRefused, ReplyReason::kInvalidValue});
+  } else if (request.kind == AttemptKind::kExpired) {
+    new_results_.push_back(make_unwritten_reply(request, ReplyReason::kRequestIdExpired));
   } else if (max_age_cycles > kMaxQueuedRequestAgeCycles || request.kind == AttemptKind::kAbandoned) {
     new_results_.push_back(make_unwritten_reply(request, ReplyReason::kTimeout));
   } else if (!enqueue_request(request, is_valid, max_age_cycles)) {
     new_results_.push_back(make_unwritten_reply(request, ReplyReason::kOverloaded));
   } else if (is_valid) {
-    request_ids_.add_arrival(request, get_version_limit(request.unit));
+    request_ids_.add_arrival(request);
   }
 }
 
@@ -158,10 +182,19 @@ void GatewayNode::send_polls() {
   }
 }
 
-std::uint64_t GatewayNode::get_version_limit(UnitId unit) {
-  const auto time_version = static_cast<std::uint64_t>(
-      std::max<Cycle>(get_version_cycle().value_or(0) - kMaxVersionClockSkewCycles, 0) * kVersionsPerCycle);
-  return std::max(unit < queues_.size() ? get_version_store().get_version(unit) : 0, time_version);
+std::uint64_t GatewayNode::get_version_limit(UnitId unit, std::int64_t wait_cycles) {
+  const Cycle missed_cycle_count = std::max<Cycle>(wait_cycles - 1, 0);
+  const Cycle cycle = get_version_cycle().value_or(0) - missed_cycle_count - kMaxVersionClockSkewCycles;
+  const auto time_version = static_cast<std::uint64_t>(std::max<Cycle>(cycle, 0) * kVersionsPerCycle);
+  if (unit >= queues_.size()) return time_version;
+  return std::max(missed_cycle_count > 0 ? earlier_versions_[unit] : get_version_store().get_version(unit),
+                  time_version);
+}
+
+void GatewayNode::record_earlier_versions() {
+  earlier_versions_.resize(queues_.size());
+  for (const UnitId unit : get_unit_ids(plant_->layout))
+    earlier_versions_[unit] = get_version_store().get_version(unit);
 }
 
 void GatewayNode::record_results() {
@@ -169,7 +202,7 @@ void GatewayNode::record_results() {
     // Such a request can have bound a version that no status shows, and the next request id must name it.
     if (reply.reason == ReplyReason::kNotParticipating || reply.reason == ReplyReason::kRequestIdExpired)
       monitor_.invalidate_view();
-    if (request_ids_.add_reply(reply, get_version_limit(reply.unit))) results_.push_back(reply);
+    if (request_ids_.add_reply(reply)) results_.push_back(reply);
   }
   new_results_.clear();
 }

@@ -29,7 +29,7 @@ class GatewayNode final : public Node {
   void serialize(Archive& archive) {
     archive(now_, core_, monitor_, joint_orders_, writer_, request_ids_, station_requests_, is_version_write_next_,
             reply_load_, results_);
-    archive.transfer_fixed(queues_, poll_limiters_);
+    archive.transfer_fixed(queues_, poll_limiters_, earlier_versions_);
   }
 
  private:
@@ -41,8 +41,10 @@ class GatewayNode final : public Node {
   void accept_request(const ClientRequest& request, std::int64_t max_age_cycles);
   /// Returns false if the unit's queue is full.
   [[nodiscard]] bool enqueue_request(const ClientRequest& request, bool is_valid, std::int64_t wait_cycles);
-  /// No later request for `unit` gets this version or a lower one, even if this gateway is cut off.
-  [[nodiscard]] std::uint64_t get_version_limit(UnitId unit);
+  /// No request for `unit` that follows one which has waited `wait_cycles` gets this version or a lower one, even if
+  /// this gateway is cut off.
+  [[nodiscard]] std::uint64_t get_version_limit(UnitId unit, std::int64_t wait_cycles);
+  void record_earlier_versions();
   void read_replies();
   void send_polls();
   /// Moves new_results_ to results_, except those that wait for the disk.
@@ -67,6 +69,8 @@ class GatewayNode final : public Node {
   /// Indexed by UnitId.
   std::vector<RequestQueue> queues_;
   std::vector<PollRateLimiter> poll_limiters_;
+  /// The versions that the gateway knew before any request that now waits for its step.
+  std::vector<std::uint64_t> earlier_versions_;
   ReplyLoad reply_load_;
   /// Empty between steps.
   std::vector<ClientReply> new_results_;

@@ -29,14 +29,14 @@ void RequestIdTracker::begin_step(std::int64_t now, Cycle cycle) {
   std::erase_if(state_.unrecorded_arrivals, [this](const Arrival& arrival) { return record_arrival(arrival); });
 }
 
-void RequestIdTracker::add_request(const ClientRequest& request) {
+void RequestIdTracker::add_request(const ClientRequest& request, std::uint64_t version_limit) {
   if (!has_request_id(request.kind)) return;
-  state_.pending_keys.emplace(request.attempt_id, get_record_key(request));
+  state_.pending_attempts[request.attempt_id] = {request.attempt_id, get_record_key(request), version_limit};
 }
 
-void RequestIdTracker::add_arrival(const ClientRequest& request, std::uint64_t version_limit) {
+void RequestIdTracker::add_arrival(const ClientRequest& request) {
   if (!has_request_id(request.kind)) return;
-  const Arrival arrival{request.attempt_id, get_record_key(request), version_limit};
+  const Arrival arrival = state_.pending_attempts.at(request.attempt_id);
   // The first attempt can have ended since the peer last answered.
   exchange_.discard_confirmation(arrival.key);
   if (!record_arrival(arrival)) state_.unrecorded_arrivals.push_back(arrival);
@@ -45,7 +45,7 @@ void RequestIdTracker::add_arrival(const ClientRequest& request, std::uint64_t v
 bool RequestIdTracker::record_arrival(const Arrival& arrival) {
   if (log_.find_record(arrival.key) == nullptr) {
     if (exchange_.poll_lookup(arrival.key)) return false;
-    if (state_.pending_keys.contains(arrival.attempt_id)) state_.first_attempts[arrival.key] = arrival;
+    if (state_.pending_attempts.contains(arrival.attempt_id)) state_.first_attempts[arrival.key] = arrival;
     add_record(arrival.key, arrival.version_limit, RequestIdRecord::kQueued);
   }
   return true;
@@ -88,15 +88,15 @@ void RequestIdTracker::add_binding(const ClientRequest& request, std::uint64_t v
   add_record(get_record_key(request), version, RequestIdRecord::kQueued);
 }
 
-bool RequestIdTracker::add_reply(const ClientReply& reply, std::uint64_t version_limit) {
-  const auto pending = state_.pending_keys.extract(reply.attempt_id);
+bool RequestIdTracker::add_reply(const ClientReply& reply) {
+  const auto pending = state_.pending_attempts.extract(reply.attempt_id);
   if (pending.empty()) return true;
-  const auto first = state_.first_attempts.find(pending.mapped());
+  const auto first = state_.first_attempts.find(pending.mapped().key);
   if (first != state_.first_attempts.end() && first->second.attempt_id == reply.attempt_id)
     state_.first_attempts.erase(first);
   if (reply.result != SetpointResult::kUnknown) return true;
   // An expired id has had an earlier attempt at an unknown time, so any setpoint can be newer.
-  add_record(pending.mapped(), reply.reason == ReplyReason::kRequestIdExpired ? 0 : version_limit,
+  add_record(pending.mapped().key, reply.reason == ReplyReason::kRequestIdExpired ? 0 : pending.mapped().version_limit,
              RequestIdRecord::kUnknown);
   state_.delayed_replies.push_back({reply, log_.get_end()});
   return false;

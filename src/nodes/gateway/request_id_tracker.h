@@ -23,19 +23,19 @@ class RequestIdTracker {
 
   /// Call it once at the start of each step. `now` counts cycles and never decreases; `cycle` is plant time.
   void begin_step(std::int64_t now, Cycle cycle);
-  /// Call it for each request, before its result.
-  void add_request(const ClientRequest& request);
-  /// Call it for each valid request that has been queued. Each setpoint that is requested from now on has a version
-  /// above `version_limit`.
-  void add_arrival(const ClientRequest& request, std::uint64_t version_limit);
+  /// Call it for each request, before its result. Each setpoint that is requested after it has a version above
+  /// `version_limit`.
+  void add_request(const ClientRequest& request, std::uint64_t version_limit);
+  /// Call it for each valid request that has been queued.
+  void add_arrival(const ClientRequest& request);
   /// The unit has `unit_version`, and can have evicted the bindings whose version tags are up to `eviction_limit`.
   [[nodiscard]] IdState classify_id(const ClientRequest& request, std::uint64_t unit_version,
                                     std::optional<std::uint64_t> eviction_limit);
   /// Call it when `request` proposes a binding with `version`, or finds one.
   void add_binding(const ClientRequest& request, std::uint64_t version);
   /// Returns whether `reply` may be sent now. Otherwise it is `unknown`, and release_replies() returns it once its id
-  /// is on disk. Each setpoint that is requested from now on has a version above `version_limit`.
-  [[nodiscard]] bool add_reply(const ClientReply& reply, std::uint64_t version_limit);
+  /// is on disk.
+  [[nodiscard]] bool add_reply(const ClientReply& reply);
   /// Appends the delayed replies whose records are synced, or whose disk has failed.
   void release_replies(const BestEffortWriter& writer, std::vector<ClientReply>& replies);
 
@@ -70,8 +70,8 @@ class RequestIdTracker {
 
   struct State {
     Cycle cycle = 0;
-    /// By attempt id, the record keys of the unanswered requests that have a request id.
-    std::map<std::uint64_t, std::uint64_t> pending_keys;
+    /// By attempt id, the unanswered requests that have a request id.
+    std::map<std::uint64_t, Arrival> pending_attempts;
     /// Those that wait for the peer's record of their key.
     std::vector<Arrival> unrecorded_arrivals;
     /// By key, the unanswered first attempts.

@@ -23,6 +23,8 @@ constexpr int kMaxStartsPerCycle = kVersionTicksPerCycle / 2;
 constexpr std::size_t kMaxEarlyLookupCount = kMaxProposalsPerPoll / 2;
 /// A shorter gap between two steps is jitter or a backlog. In a slow plant, a client can give up during a longer one.
 constexpr std::int64_t kMinPauseCycles = 10;
+/// StepInput::request_wait_cycles in a gateway that neither pauses nor has a backlog.
+constexpr std::int64_t kMaxNoticeWaitCycles = 1;
 /// The cycles of a unit and of a gateway begin at different instants.
 constexpr Cycle kMaxPhaseCycles = 1;
 /// The period of a status and its transit.
@@ -93,6 +95,13 @@ Cycle find_version_cycle(const ReplyHistory::Reading& reading, const RequestQueu
   return is_plausible ? reading.cycle : poll_cycle;
 }
 
+/// Returns the last cycle before `overtake_time`, on the time base of the versions.
+Cycle find_max_version_cycle(std::int64_t overtake_time, Cycle version_cycle,
+                             const RequestQueue::StepContext& context) {
+  if (overtake_time == kNever) return kNever;
+  return context.version_cycle.value_or(version_cycle) - (context.now - overtake_time) - 1;
+}
+
 /// Returns by how much a sync outlasts the one that the constant terms of the timeouts cover.
 int get_excess_sync_cycles(const TimingConfig& timing) { return std::max(get_sync_cycles(timing) - 2, 0); }
 
@@ -109,7 +118,8 @@ ClientReply make_unwritten_reply(const ClientRequest& request, ReplyReason reaso
   return make_reply(request, 0, is_only ? SetpointResult::kRefused : SetpointResult::kUnknown, reason);
 }
 
-RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation)
+RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation,
+                           Cycle link_delay_cycles)
     : gateway_count_(plant.layout.gateway_count),
       gateway_index_(gateway_index),
       incarnation_(incarnation),
@@ -117,7 +127,8 @@ RequestQueue::RequestQueue(const PlantConfig& plant, int gateway_index, std::uin
       timeout_cycles_(32 + 4 * get_round_trip_cycles(plant.timing) + 2 * get_excess_sync_cycles(plant.timing)),
       binding_timeout_cycles_(16 + 12 * get_round_trip_cycles(plant.timing) + 6 * get_excess_sync_cycles(plant.timing)),
       // The sync of a header can wait for that of the previous one.
-      write_timeout_cycles_(kSetpointLifespanCycles + Cycle{2} * get_excess_sync_cycles(plant.timing)),
+      write_timeout_cycles_(kSetpointLifespanCycles + Cycle{2} * get_excess_sync_cycles(plant.timing) +
+                            2 * link_delay_cycles),
       backoff_cycles_(2 * get_round_trip_cycles(plant.timing) + 2 + get_sync_cycles(plant.timing)) {}
 
 bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, bool is_valid, std::int64_t wait_cycles,
@@ -131,6 +142,16 @@ bool RequestQueue::add_request(const ClientRequest& request, std::int64_t now, b
                        .named_version = named_version,
                        .is_valid = is_valid});
   return true;
+}
+
+void RequestQueue::add_order_notice(const ClientRequest& notice, std::int64_t now, std::int64_t wait_cycles) {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.request.request_key != notice.request_key || attempt.phase > Phase::kReading) continue;
+    attempt.overtake_time = std::min(attempt.overtake_time, now);
+    // The cycle in which a delayed notice was sent is unknown.
+    attempt.is_cancelled |=
+        wait_cycles > kMaxNoticeWaitCycles || (notice.kind == AttemptKind::kShed && attempt.phase == Phase::kQueued);
+  }
 }
 
 void RequestQueue::add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
@@ -249,6 +270,7 @@ void RequestQueue::start_attempts(const StepContext& context) {
 std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const StepContext& context) {
   const std::int64_t now = context.now;
   const ClientRequest& request = attempt.request;
+  if (attempt.is_cancelled) return make_unwritten_reply(request, ReplyReason::kTimeout);
   attempt.was_paused |= now - std::exchange(attempt.step_time, now) >= kMinPauseCycles;
   if (now > attempt.deadline + attempt.extension_cycles) {
     return attempt.phase == Phase::kWriting
@@ -265,6 +287,12 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
       // The other gateway's time base is one of these two.
       const Cycle arrival_cycle = std::min(version_cycle, reading->cycle) - (now - attempt.arrival_time);
       attempt.is_superseded = attempt.was_paused && is_recent_peer_version(reading->setpoint.version, arrival_cycle);
+      const std::uint64_t highest_version = std::max(reading->highest_version, attempt.known_version);
+      const Cycle max_cycle = find_max_version_cycle(attempt.overtake_time, version_cycle, context);
+      attempt.setpoint =
+          is_read ? reading->setpoint
+                  : Setpoint{assign_version(highest_version, version_cycle, max_cycle), request.value_pu, request.mode};
+      attempt.is_superseded |= static_cast<Cycle>(attempt.setpoint.version / kVersionsPerCycle) > max_cycle;
       if (attempt.is_superseded && request.kind == AttemptKind::kAnonymous)
         return make_unwritten_reply(request, ReplyReason::kTimeout);
       attempt.can_enter_mode = is_read || can_enter_mode(request.mode, reading->setpoint.mode);
@@ -272,10 +300,9 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
         return make_unwritten_reply(request, ReplyReason::kNotParticipating);
       attempt.phase = Phase::kBinding;
       attempt.deadline = now + binding_timeout_cycles_;
-      const std::uint64_t highest_version = std::max(reading->highest_version, attempt.known_version);
-      attempt.setpoint = is_read
-                             ? reading->setpoint
-                             : Setpoint{assign_version(highest_version, version_cycle), request.value_pu, request.mode};
+      // What the read has left of its time covers the wait for statuses in classify_unbound_id().
+      if (is_joint(request.mode) && may_be_retry(request.kind))
+        attempt.deadline = std::max(attempt.deadline, attempt.arrival_time + timeout_cycles_ + binding_timeout_cycles_);
     }
     if (attempt.needs_binding()) {
       BindingProposer& proposer = find_round(request.request_key)->proposer;
@@ -428,7 +455,7 @@ bool RequestQueue::is_recent_peer_version(std::uint64_t version, Cycle first_cyc
          static_cast<Cycle>(version / kVersionsPerCycle) >= first_cycle;
 }
 
-std::uint64_t RequestQueue::assign_version(std::uint64_t highest_version, Cycle version_cycle) {
+std::uint64_t RequestQueue::assign_version(std::uint64_t highest_version, Cycle version_cycle, Cycle max_cycle) {
   const auto get_next_version = [&](std::uint64_t last_version, Cycle cycle) {
     return gateway_index_ +
            get_next_number(last_version, cycle, kVersionsPerCycle / gateway_count_, gateway_count_, kMaxTimeVersion);
@@ -436,7 +463,7 @@ std::uint64_t RequestQueue::assign_version(std::uint64_t highest_version, Cycle 
   // Time keeps a restarted gateway from repeating a version that no quorum shows, unless the versions are ahead of it.
   if (last_version_ == 0 && highest_version > get_next_version(0, version_cycle + kVoteWindowCycles))
     last_version_ = highest_version + incarnation_ % kMaxVersionSkip;
-  last_version_ = get_next_version(std::max(last_version_, highest_version), version_cycle);
+  last_version_ = get_next_version(std::max(last_version_, highest_version), std::min(version_cycle, max_cycle));
   return last_version_;
 }
 

@@ -41,7 +41,8 @@ class RequestQueue {
     const PlantMonitor* monitor = nullptr;
   };
 
-  RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation);
+  /// `link_delay_cycles` is the longest delay of the links between a gateway and a controller, one way.
+  RequestQueue(const PlantConfig& plant, int gateway_index, std::uint64_t incarnation, Cycle link_delay_cycles = 0);
 
   [[nodiscard]] bool is_empty() const { return attempts_.empty(); }
   /// Returns whether the newest request can have to wait for a round.
@@ -53,6 +54,8 @@ class RequestQueue {
   [[nodiscard]] bool add_request(const ClientRequest& request, std::int64_t now, bool is_valid = true,
                                  std::int64_t wait_cycles = 0, std::uint64_t known_version = 0,
                                  std::uint64_t named_version = kUnknownVersion);
+  /// Takes a request for which is_order_notice(). `wait_cycles` is as in add_request().
+  void add_order_notice(const ClientRequest& notice, std::int64_t now, std::int64_t wait_cycles);
   /// `cycle` is that of the reply's frame.
   void add_reply(std::size_t controller_index, Cycle cycle, const SetpointReply& reply,
                  const SetpointReply::Items& items);
@@ -94,9 +97,14 @@ class RequestQueue {
     /// From kAwaitingWriters on: the unit's version that met the condition, and the first poll that can end the phase.
     std::uint64_t compared_version = 0;
     std::int64_t decision_poll_number = 0;
+    /// When the first order notice for it arrived. Its version must be from an earlier cycle.
+    std::int64_t overtake_time = kNever;
+    /// An order notice has ended it.
+    bool is_cancelled = false;
     bool is_valid = true;
     bool was_paused = false;
-    /// It waited in a pause of this gateway, and the other one has written a setpoint since it arrived.
+    /// It waited in a pause of this gateway, and the other one has written a setpoint since it arrived. Or no
+    /// version from before overtake_time is left.
     bool is_superseded = false;
     /// From kBinding on: the unit's mode permits the requested one.
     bool can_enter_mode = true;
@@ -148,7 +156,8 @@ class RequestQueue {
   [[nodiscard]] static std::uint64_t get_named_version(const Attempt& attempt, std::uint64_t unit_version);
   /// Returns whether the other gateway assigned `version` in `first_cycle` or later.
   [[nodiscard]] bool is_recent_peer_version(std::uint64_t version, Cycle first_cycle) const;
-  [[nodiscard]] std::uint64_t assign_version(std::uint64_t highest_version, Cycle version_cycle);
+  /// The result is from a cycle after `max_cycle` only if no other is left.
+  [[nodiscard]] std::uint64_t assign_version(std::uint64_t highest_version, Cycle version_cycle, Cycle max_cycle);
   void finish_attempts(const StepContext& context, std::vector<ClientReply>& results);
   void start_attempts(const StepContext& context);
   /// Returns whether `attempt` is a queued part of a station request whose other parts wait for its lookup. It gets a

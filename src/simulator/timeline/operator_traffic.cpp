@@ -58,7 +58,7 @@ void OperatorTraffic::follow_setpoint(UnitId unit, const Setpoint& setpoint) {
 }
 
 void OperatorTraffic::add_foreign_request(const Event& event, const ClientRequest& request) {
-  if (next_time_ns_ == kNever || request.kind == AttemptKind::kRead || request.kind == AttemptKind::kAbandoned) return;
+  if (next_time_ns_ == kNever || request.kind == AttemptKind::kRead || is_notice(request.kind)) return;
   finish_foreign_requests(event.start_ns);
   Setpoint& own = setpoints_[request.unit];
   // The scenario's own step of a value belongs to the walk, like those of the generated requests.

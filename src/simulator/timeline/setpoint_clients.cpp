@@ -48,6 +48,9 @@ AttemptKind SetpointClients::get_attempt_kind(const Event& event) const {
   if (event.retry_policy == RetryPolicy::kRetry) return AttemptKind::kRetry;
   if (event.retry_policy == RetryPolicy::kAbandoned) return AttemptKind::kAbandoned;
   if (event.retry_policy == RetryPolicy::kConditional) return AttemptKind::kConditional;
+  if (event.retry_policy == RetryPolicy::kExpired) return AttemptKind::kExpired;
+  if (event.retry_policy == RetryPolicy::kOvertaken) return AttemptKind::kOvertaken;
+  if (event.retry_policy == RetryPolicy::kShed) return AttemptKind::kShed;
   if (event.retry_policy == RetryPolicy::kNone) return AttemptKind::kOnly;
   const auto found = listed_attempt_counts_.find({event.request_id, event.target});
   return found != listed_attempt_counts_.end() && found->second > 1 ? AttemptKind::kRetriable : AttemptKind::kOnly;

@@ -3,6 +3,7 @@
 #include "checker/checker.h"
 #include "core/file.h"
 #include "core/random.h"
+#include "core/request_id.h"
 #include "tests/checker/support/expectations.h"
 
 namespace peerex {
@@ -580,6 +581,47 @@ TEST(Setpoint, PermitsTheExpiryOfAnIdOfAnEarlierRunOnlyIfAnInitialLogHasIt) {
       EXPECT_EQ(check_run(run.get_directory(), 1).get_promise(Promise::kSetpoint).verdict,
                 has_used_disks && logged_id == "first" ? Verdict::kPass : Verdict::kFail);
     }
+  }
+}
+
+TEST(Setpoint, PermitsTheExpiryOfADeclaredStationRequestOnUsedDisksOnlyAfterANewerRequest) {
+  for (const bool has_newer_request : {false, true}) {
+    SyntheticRun run("initial_state = 'initial_state'", {"duration_ms=600"});
+    run.add_request("named", 150, 1.001, kAcknowledged, 7);
+    run.set_target("", 153, 7, 1.001);
+    if (has_newer_request) run.add_request("newer", 250, 1.2, kUnknown, 0);
+    add_expired_request(run, "px-7-retry", 300);
+    run.edit_rows<RequestRow>("", 0, 200, [](RequestRow& row) {
+      row.request.mode = ControlMode::kBusVoltage;
+      row.request.kind = AttemptKind::kFirst;
+    });
+    run.edit_rows<RequestRow>("", 290, 400, [](RequestRow& row) {
+      row.request.mode = ControlMode::kBusVoltage;
+      row.request.kind = AttemptKind::kRetry;
+      row.request.version_tag = hash_version(7);
+    });
+    run.write_run();
+    for (const char* const gateway : {"gateway1", "gateway2"}) {
+      const std::filesystem::path directory = run.get_directory() / "initial_state/nodes" / gateway;
+      create_directories(directory);
+      write_all(open_file(directory / "request_ids.store", O_WRONLY | O_CREAT),
+                get_bytes(std::array<std::uint64_t, 4>{}));
+    }
+    EXPECT_EQ(std::ranges::count(list_violations(check_run(run.get_directory(), 1)), "setpoint not_acknowledged fail"),
+              has_newer_request ? 0 : 1);
+  }
+}
+
+TEST(Setpoint, PermitsATimeoutWithoutAWriteOnlyAfterANoticeThatPrecedesIt) {
+  for (const double notice_ms : {102, 110}) {
+    SyntheticRun run;
+    run.add_request("old", 100, 1.001, kUnknown, 0);
+    run.edit_rows<ClientReply>("gateway1", 0, 200, [](ClientReply& reply) { reply.reason = ReplyReason::kTimeout; });
+    run.add_request("old", notice_ms, 0, kUnknown, 0);
+    run.edit_rows<RequestRow>("", 101, 200, [](RequestRow& row) { row.request.kind = AttemptKind::kOvertaken; });
+    run.erase_rows<ClientReply>("gateway1", 107, 200);
+    EXPECT_EQ(run.write_and_check().get_promise(Promise::kSetpoint).verdict,
+              notice_ms == 102 ? Verdict::kPass : Verdict::kFail);
   }
 }
 

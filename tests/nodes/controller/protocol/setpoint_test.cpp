@@ -241,6 +241,62 @@ TEST(Setpoints, RequestThatWaitedInAShortPauseDoesNotReplaceANewerSetpoint) {
   }
 }
 
+std::string make_notice(double at_ms, std::string_view request_id, std::string_view kind) {
+  return make_event(
+      at_ms, "setpoint", "u01", 0,
+      fmt::format("value_pu = 0, gateway = 'gateway1', request_id = '{}', retries = '{}'", request_id, kind));
+}
+
+TEST(Setpoints, OvertakenRequestDoesNotReplaceTheLaterOneAfterAnyPauseOrDelay) {
+  for (const char* const retries : {"none", "impossible"}) {
+    const std::string request =
+        make_event(4.5, "setpoint", "u01", 0,
+                   fmt::format("value_pu = 1.001, gateway = 'gateway1', request_id = 'a', retries = '{}'", retries));
+    for (int duration_ms = 1; duration_ms <= 12; ++duration_ms) {
+      for (const std::string& fault :
+           {make_event(4, "pause", "gateway1", duration_ms), make_event(5.5, "pause", "gateway1", duration_ms),
+            make_event(4, "isolate", "gateway1", duration_ms)}) {
+        const UnitRun run(100, {request, fault, make_notice(6, "a", "overtaken"), make_request(6, 1.002, "b", 2)});
+        EXPECT_TRUE(run.has_passed());
+        EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+      }
+    }
+  }
+}
+
+TEST(Setpoints, OvertakenRequestIsAcknowledgedIfAnEarlierVersionIsLeft) {
+  const UnitRun run(
+      100, {make_request(4.5, 1.001, "a"), make_notice(5.5, "a", "overtaken"), make_request(5.5, 1.002, "b", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_EQ(run.get_results().front(), "acknowledged");
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
+TEST(Setpoints, NoRequestOfALongQueueReplacesTheOneThatOvertakesIt) {
+  for (const std::string_view kind : {"overtaken", "shed"}) {
+    EventList events;
+    for (int index = 0; index < 100; ++index) events.push_back(make_request(5, 1.001, fmt::format("a{}", index)));
+    for (int index = 0; index < 100; ++index) events.push_back(make_notice(20, fmt::format("a{}", index), kind));
+    events.push_back(make_request(20, 1.002, "b", 2));
+    const UnitRun run(300, events);
+    EXPECT_TRUE(run.has_passed());
+    EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+    const Attempt last = run.get_attempts().at(99);
+    EXPECT_EQ(last.reply.reason, ReplyReason::kTimeout);
+    EXPECT_EQ(last.replied_ns < 25 * kMillisecond, kind == "shed");
+  }
+}
+
+TEST(Setpoints, NoticeOfAnExpiryWritesNothingAndExpiresTheRetry) {
+  const UnitRun run(200,
+                    {make_request(5, 1.002, "b"),
+                     make_event(60, "setpoint", "u01", 0, "value_pu = 1.001, request_id = 'a', retries = 'expired'"),
+                     make_request(100, 1.001, "a", 2)});
+  EXPECT_TRUE(run.has_passed());
+  EXPECT_EQ(run.get_results().back(), "unknown/request_id_expired");
+  EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
+}
+
 TEST(Setpoints, ReadAfterAPauseDoesNotRaiseTheVersionOfARequestFromBeforeIt) {
   const UnitRun run(100, {make_anonymous_request(4.5, 1.001), make_event(5.5, "pause", "gateway1", 45),
                           make_request(8, 1.002, "b", 2),

@@ -42,6 +42,19 @@ TEST(UnknownRequests, SetpointBetweenTheArrivalAndTheUnknownResultExpiresTheRetr
   EXPECT_THAT(run.get_final_setpoints(), Each(1.002));
 }
 
+TEST(UnknownRequests, SetpointDuringAPauseInWhichTheAttemptWaitedExpiresTheRetry) {
+  for (const int pause_ms : {80, 200}) {
+    for (const bool has_newer_setpoint : {false, true}) {
+      EventList events{make_request(2, 1.003, "earlier"), make_event(40, "pause", "gateway1", pause_ms),
+                       make_request(45, 1.001, "a") + ", retries = 'possible'", make_request(350, 1.001, "a", 2)};
+      if (has_newer_setpoint) events.push_back(make_request(55, 1.002, "newer", 2));
+      const UnitRun run(450, events);
+      EXPECT_TRUE(run.has_passed());
+      EXPECT_THAT(run.get_final_setpoints(), Each(has_newer_setpoint ? 1.002 : 1.001));
+    }
+  }
+}
+
 TEST(UnknownRequests, IdOutlastsACrashOfItsGatewayBeforeTheReply) {
   for (const double crash_ms : {7.5, 20.0, 45.0}) {
     for (const bool has_newer_setpoint : {false, true}) {
