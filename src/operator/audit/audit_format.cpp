@@ -54,6 +54,8 @@ std::string format_field(const nlohmann::json& value) {
 
 }  // namespace
 
+std::size_t AuditLine::get_size() const { return kChecksumDigitCount + fields_text.size() + patch.size() + 2; }
+
 AuditFields AuditLine::split_fields() const {
   AuditFields fields;
   std::string_view rest = fields_text;
@@ -71,7 +73,11 @@ std::string format_audit_line(const nlohmann::json& entry, const nlohmann::json&
     text += '\t';
   }
   if (!patch.is_null()) text += format_json(patch).append(padding_size, ' ');
-  return fmt::format("{:08x}\t{}\n", compute_checksum(text), text);
+  return add_audit_checksum(text);
+}
+
+std::string add_audit_checksum(std::string_view content) {
+  return fmt::format("{:08x}\t{}\n", compute_checksum(content), content);
 }
 
 std::vector<AuditLine> parse_audit_lines(std::string_view text, std::size_t& damaged_count) {

@@ -32,6 +32,8 @@ struct AuditLine {
   std::string_view preceding_damage;
 
   [[nodiscard]] AuditFields split_fields() const;
+  /// With the checksum and the newline.
+  [[nodiscard]] std::size_t get_size() const;
   /// A header has no field but the id.
   [[nodiscard]] bool is_header() const { return fields_text.find('"') == std::string_view::npos; }
 };
@@ -39,6 +41,9 @@ struct AuditLine {
 /// Ignores the members of `entry` that are no columns, and shortens long text. `padding_size` spaces follow the patch.
 [[nodiscard]] std::string format_audit_line(const nlohmann::json& entry, const nlohmann::json& patch,
                                             std::size_t padding_size = 0);
+
+/// Returns the line that has `content`: the fields and the patch.
+[[nodiscard]] std::string add_audit_checksum(std::string_view content);
 
 /// Returns the intact lines of `text`, and adds the number of the others to `damaged_count`. An unterminated last line
 /// is a write in progress, and counts as neither. A damaged newline hides neither of the lines beside it.

@@ -10,8 +10,10 @@
 namespace peerex {
 namespace {
 
-/// While the disk refuses lines, they take up to this many times a segment's size in memory.
+/// While the disk refuses lines, new entries are accepted until they take this many times a segment's size in memory.
 constexpr std::size_t kMaxBufferedSegmentCount = 3;
+/// The same for refused requests, so that they leave room for changes.
+constexpr std::size_t kMaxRefusalSegmentCount = 2;
 constexpr std::chrono::seconds kStallTimeout{3};
 
 std::string describe_loss(std::size_t entry_count, const std::string& error) {
@@ -50,9 +52,8 @@ void AuditLog::retry_open() {
     append_entry(std::move(entry), patch);
   }
   if (state_.get_last_id() == id_offset + entry_count) return;
-  // The gap in the ids shows the dropped entries.
+  // The gap in the ids shows the omitted refusals.
   state_.apply_lines(format_audit_line({{"id", id_offset + entry_count}}, nullptr));
-  start_segment();
 }
 
 void AuditLog::open_files() {
@@ -84,6 +85,8 @@ void AuditLog::open_files() {
   text_.resize(text_.rfind('\n') + 1);
   stored_size_ = std::min(text_.size(), file_size);
   if (text_.empty()) text_ = state_.format_header();
+  if (const AuditRetention retention = get_retention(); retention.has_copies())
+    text_ += retention.find_missing_copies(read_audit_segment(directory_, segment_number_ - 1), text_);
 }
 
 AuditWriter& AuditLog::get_writer() {
@@ -96,78 +99,75 @@ AuditWriter& AuditLog::get_writer() {
       verifier_->add_segment(number, read_audit_segment(directory_, number));
     }
   }
-  return writer_.emplace(directory_, limits_.segment_count, verifier_ ? &*verifier_ : nullptr, segment_number_, text_,
-                         stored_size_);
+  return writer_.emplace(directory_, get_retention().list_segments(), verifier_ ? &*verifier_ : nullptr,
+                         segment_number_, text_, stored_size_);
 }
 
 bool AuditLog::write_lines(std::chrono::milliseconds timeout) {
   if (!open_error_.empty()) return false;
-  end_dropping();
-  return get_writer().wait_until_written(timeout) && dropped_count_ == 0;
+  return get_writer().wait_until_written(timeout);
 }
 
-bool AuditLog::is_buffer_full() {
-  return get_writer().get_unsynced_size() > kMaxBufferedSegmentCount * limits_.segment_bytes;
+bool AuditLog::has_room() { return is_buffer_below(kMaxBufferedSegmentCount); }
+
+bool AuditLog::is_buffer_below(std::size_t segment_count) {
+  const auto is_below = [&] {
+    return (open_error_.empty() ? get_writer().get_unsynced_size() : waiting_size_) <=
+           segment_count * limits_.segment_bytes;
+  };
+  // After a failure, the host of a replicated log stops.
+  if (!is_below() && (is_replicated() || get_error().empty()))
+    get_writer().wait_until_synced(is_replicated() ? std::chrono::hours(1) : kStallTimeout);
+  return is_replicated() || is_below();
 }
 
 std::uint64_t AuditLog::append_entry(nlohmann::json entry, const nlohmann::json& patch, std::size_t padding_size) {
-  if (!open_error_.empty()) {
-    entry.emplace("id", state_.get_last_id() + 1);
-    waiting_size_ += state_.apply_lines(format_audit_line(entry, patch));
-    if (waiting_size_ <= kMaxBufferedSegmentCount * limits_.segment_bytes) waiting_entries_.emplace_back(entry, patch);
-    return entry["id"];
-  }
-  // A disk that is only slow loses nothing. After a failure, the host of a replicated log stops.
-  if (is_buffer_full() && (is_replicated() || get_error().empty()))
-    get_writer().wait_until_synced(is_replicated() ? std::chrono::hours(1) : kStallTimeout);
-  const bool drops_line = !is_replicated() && is_buffer_full();
-  if (!drops_line && (dropped_count_ > 0 || text_.size() - text_.find('\n') > limits_.segment_bytes)) start_segment();
-  const bool is_new = entry.emplace("id", state_.get_last_id() + 1).second;
+  const bool is_omitted = !entry.contains("id") && entry.value("result", "") == "refused" && patch.is_null() &&
+                          !is_buffer_below(kMaxRefusalSegmentCount);
+  if (open_error_.empty() && !is_omitted && text_.size() - text_.find('\n') > limits_.segment_bytes) start_segment();
+  entry.emplace("id", state_.get_last_id() + 1);
   const std::string line = format_audit_line(entry, patch, padding_size);
   state_.apply_lines(line);
-  if (drops_line) {
-    // The next header has the line's effects, and a gap in the ids shows the loss.
-    if (is_new || dropped_count_ == 0) ++dropped_count_;
-  } else {
+  // A gap in the ids shows the omission.
+  if (is_omitted) return entry["id"];
+  if (open_error_.empty()) {
+    AuditWriter& writer = get_writer();
     text_ += line;
-    get_writer().append_text(segment_number_, line, !patch.is_null());
+    writer.append_text(line, !patch.is_null());
+  } else {
+    waiting_size_ += line.size();
+    waiting_entries_.emplace_back(entry, patch);
   }
   return entry["id"];
 }
 
-void AuditLog::end_dropping() {
-  if (dropped_count_ > 0 && !is_buffer_full()) start_segment();
-}
-
 void AuditLog::start_segment() {
+  AuditWriter& writer = get_writer();
+  AuditRetention retention = get_retention();
+  const std::string copies = retention.close_segment(text_, state_.get_last_id());
+  state_.update_retention(retention.format_document());
+  text_ = state_.format_header() + copies;
+  const std::set<std::uint64_t> numbers = retention.list_segments();
   closed_numbers_.insert(segment_number_++);
-  std::erase_if(closed_numbers_, [this](auto number) { return number + limits_.segment_count <= segment_number_; });
-  text_ = state_.format_header();
-  get_writer().append_text(segment_number_, text_, std::exchange(dropped_count_, 0) > 0);
+  std::erase_if(closed_numbers_, [&](auto number) { return !numbers.contains(number); });
+  writer.start_segment(text_, numbers);
 }
 
 void AuditLog::call_when_durable(AuditWriter::Callback callback) {
   if (!open_error_.empty()) return callback(open_error_);
-  end_dropping();
-  if (dropped_count_ > 0) return callback("the audit log's buffer is full: " + get_error());
   get_writer().call_when_durable(std::move(callback), get_max_client_connection_count() / 2);
 }
 
 std::string AuditLog::sync_lines() {
   if (!open_error_.empty()) return state_.get_last_id() > 0 ? describe_loss(state_.get_last_id(), open_error_) : "";
-  std::string error = get_writer().sync_text();
-  if (error.empty() && dropped_count_ > 0) {
-    end_dropping();
-    error = get_writer().sync_text();
-  }
+  const std::string error = get_writer().sync_text();
   const std::string text = get_writer().copy_unsynced_text();
   std::size_t damaged_count = 0;
   std::set<std::uint64_t> ids;
   for (const AuditLine& line : parse_audit_lines(text, damaged_count)) {
     if (!line.is_header()) ids.insert(line.id);
   }
-  if (ids.empty() && dropped_count_ == 0) return {};
-  return describe_loss(ids.size() + dropped_count_, error);
+  return ids.empty() ? "" : describe_loss(ids.size(), error);
 }
 
 std::string AuditLog::get_error() const {
@@ -178,8 +178,7 @@ std::string AuditLog::get_error() const {
 
 std::vector<std::uint64_t> AuditLog::list_closed_segments() const {
   std::vector<std::uint64_t> numbers;
-  std::ranges::copy_if(closed_numbers_, std::back_inserter(numbers),
-                       [this](auto number) { return number + limits_.segment_count > segment_number_ + 1; });
+  std::ranges::set_intersection(closed_numbers_, get_retention().list_stable_segments(), std::back_inserter(numbers));
   return numbers;
 }
 

@@ -3,22 +3,17 @@
 #include <set>
 
 #include "core/state_archive_fwd.h"
+#include "operator/audit/audit_retention.h"
 #include "operator/audit/audit_state.h"
 #include "operator/audit/audit_writer.h"
 
 namespace peerex {
 
-struct AuditLogLimits {
-  /// A segment ends with the line that takes it past this size, not counting its header.
-  std::size_t segment_bytes = 4 << 20;
-  std::uint64_t segment_count = 256;
-};
-
 /// A plant's audit log. Its state and its newest segment are in memory, and an AuditWriter stores them.
 class AuditLog {
  public:
   /// Requires the directory's lock. Throws std::system_error if the log cannot be read. `is_replicated`: the log must
-  /// equal that of the other hosts, so it waits for the disk instead of dropping lines, and verifies closed segments.
+  /// equal that of the other hosts, so it always waits for the disk to make room, and verifies closed segments.
   /// If the directory of any other log cannot be listed, its entries wait in memory; see get_open_error().
   explicit AuditLog(PlantDirectory directory, AuditLogLimits limits = {}, bool is_replicated = false);
 
@@ -29,10 +24,12 @@ class AuditLog {
   /// Starts the writer, so call it first before any thread is pinned. Returns whether the files have every line; see
   /// AuditWriter::wait_until_written().
   bool write_lines(std::chrono::milliseconds timeout = std::chrono::hours(1));
-  /// Returns the entry's id. If `entry` has one, it replaces that entry. `patch` changes the state.
+  /// Returns the entry's id. If `entry` has one, it replaces that entry. `patch` changes the state. A new
+  /// entry that is refused is omitted once the lines that the disk refuses fill two thirds of the buffer.
   std::uint64_t append_entry(nlohmann::json entry, const nlohmann::json& patch = nullptr, std::size_t padding_size = 0);
-  /// Stores the effects of dropped lines, once the writer has room again.
-  void end_dropping();
+  /// Returns false if the disk fails and the buffer is full. A request that would need a new entry must then be
+  /// refused.
+  [[nodiscard]] bool has_room();
   /// See AuditWriter::call_when_durable().
   void call_when_durable(AuditWriter::Callback callback);
   /// Makes every line durable. Returns a sentence on the entries that are not, or an empty string.
@@ -49,7 +46,7 @@ class AuditLog {
   [[nodiscard]] std::uint64_t get_segment_number() const { return segment_number_; }
 
   // These require a replicated log whose writer has started.
-  /// Returns the segments that no longer change, except the one that the next new segment deletes.
+  /// Returns the segments that no longer change, except those that the next new segment can delete.
   [[nodiscard]] std::vector<std::uint64_t> list_closed_segments() const;
   /// Waits until those segments are durable, and throws std::runtime_error unless they are intact. Thread-safe.
   void confirm_closed_segments(std::span<const std::uint64_t> numbers);
@@ -62,7 +59,9 @@ class AuditLog {
  private:
   void open_files();
   AuditWriter& get_writer();
-  [[nodiscard]] bool is_buffer_full();
+  /// Waits for a disk that is only slow.
+  [[nodiscard]] bool is_buffer_below(std::size_t segment_count);
+  [[nodiscard]] AuditRetention get_retention() const { return {state_.get_retention(), segment_number_, limits_}; }
   void start_segment();
 
   PlantDirectory directory_;
@@ -73,10 +72,8 @@ class AuditLog {
   std::string text_;
   std::size_t stored_size_ = 0;
   std::set<std::uint64_t> closed_numbers_;
-  /// The entries that have lost a line since the newest header.
-  std::size_t dropped_count_ = 0;
   std::string open_error_;
-  /// The entries and patches since open_error_ was set, and the size of their lines, including dropped ones.
+  /// The entries and patches since open_error_ was set, and the size of their lines.
   std::vector<std::pair<nlohmann::json, nlohmann::json>> waiting_entries_;
   std::size_t waiting_size_ = 0;
   std::optional<SegmentVerifier> verifier_;

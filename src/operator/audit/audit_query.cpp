@@ -5,6 +5,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "operator/audit/audit_retention.h"
 #include "operator/plant/control_socket.h"
 #include "report/csv_writer.h"
 
@@ -41,15 +42,15 @@ struct SegmentLines {
   std::vector<AuditLine> lines;
 };
 
-/// Returns the highest id of the segments before `number`. Unless that segment's header is long or damaged, it reads
-/// only that.
-std::uint64_t read_previous_id(const PlantDirectory& directory, std::uint64_t number) {
+/// Returns the id after which the entries of segment `number` begin. Its copies count unless `has_predecessor`. Unless
+/// its header is long or damaged, it reads only that.
+std::uint64_t read_previous_id(const PlantDirectory& directory, std::uint64_t number, bool has_predecessor) {
   for (const std::size_t max_size : {kHeaderPrefixBytes, SIZE_MAX}) {
     const std::string text = read_audit_segment(directory, number, 0, max_size);
     std::size_t damaged_count = 0;
     const std::vector<AuditLine> lines = parse_audit_lines(text, damaged_count);
     if (lines.empty()) continue;
-    if (lines.front().is_header()) return lines.front().id;
+    if (lines.front().is_header()) return has_predecessor ? lines.front().id : parse_copied_after_id(lines.front());
     const SegmentLines previous_segment(directory, number - 1);
     if (previous_segment.lines.empty()) return std::ranges::min(lines, {}, &AuditLine::id).id - 1;
     return std::ranges::max(previous_segment.lines, {}, &AuditLine::id).id;
@@ -57,14 +58,16 @@ std::uint64_t read_previous_id(const PlantDirectory& directory, std::uint64_t nu
   return 0;
 }
 
-/// The newest line of each entry that begins in one segment. That line can be in the next segment.
+/// The newest line of each entry that begins in one segment. That line can be in the next segment that exists.
 class SegmentEntries {
  public:
   /// The arguments outlive the object.
   SegmentEntries(const SegmentLines& segment, const SegmentLines& next_segment, std::uint64_t previous_id) {
     std::uint64_t last_id = previous_id;
     for (const AuditLine& line : segment.lines) last_id = std::max(last_id, line.id);
-    if (!next_segment.lines.empty() && next_segment.lines.front().is_header()) last_id = next_segment.lines.front().id;
+    if (next_segment.number == segment.number + 1 && !next_segment.lines.empty() &&
+        next_segment.lines.front().is_header())
+      last_id = next_segment.lines.front().id;
     for (const SegmentLines* source : {&segment, &next_segment}) {
       for (const AuditLine& line : source->lines) {
         if (line.id > previous_id && line.id <= last_id && !line.is_header()) add_line(line);
@@ -86,6 +89,12 @@ class SegmentEntries {
     }
   }
 };
+
+/// Returns the lowest of the sorted `numbers` above `number`, or else the number of the next new segment.
+std::uint64_t find_next_number(const std::vector<std::uint64_t>& numbers, std::uint64_t number) {
+  const auto next = std::ranges::upper_bound(numbers, number);
+  return next != numbers.end() ? *next : number + 1;
+}
 
 std::size_t hash_field(std::size_t column_index, std::string_view field) {
   return (std::hash<std::string_view>()(field) + column_index) % AuditSegmentSummary().text_hashes.size();
@@ -160,7 +169,7 @@ std::string format_audit_page(const PlantDirectory& directory, const AuditFilter
   std::size_t entry_count = 0;
   std::size_t damaged_count = 0;
   const std::vector<std::uint64_t> numbers = list_audit_segments(directory);
-  if (!numbers.empty()) summaries.erase(summaries.begin(), summaries.lower_bound(numbers.front()));
+  std::erase_if(summaries, [&](const auto& summary) { return !std::ranges::binary_search(numbers, summary.first); });
   std::unique_ptr<SegmentLines> segment;
   // One further match shows that there is another page.
   for (auto number = numbers.rbegin(); number != numbers.rend() && entry_count <= limit; ++number) {
@@ -169,14 +178,20 @@ std::string format_audit_page(const PlantDirectory& directory, const AuditFilter
       damaged_count += summary->second.damaged_count;
       continue;
     }
-    const std::uint64_t previous_id = read_previous_id(directory, *number);
+    const std::uint64_t previous_id =
+        read_previous_id(directory, *number, std::ranges::binary_search(numbers, *number - 1));
     if (previous_id >= filter.before_id) continue;
-    const auto next_segment = segment && segment->number == *number + 1
+    const std::uint64_t next_number = find_next_number(numbers, *number);
+    const auto next_segment = segment && segment->number == next_number
                                   ? std::move(segment)
-                                  : std::make_unique<SegmentLines>(directory, *number + 1);
+                                  : std::make_unique<SegmentLines>(directory, next_number);
     segment = std::make_unique<SegmentLines>(directory, *number);
     damaged_count += segment->damaged_count;
     AuditSegmentSummary summary{.damaged_count = segment->damaged_count};
+    // The copies become entries of this segment once the previous one is deleted.
+    for (const AuditLine& line : segment->lines) {
+      if (line.id <= previous_id && !line.is_header()) add_to_summary(line.split_fields(), summary);
+    }
     const SegmentEntries segment_entries(*segment, *next_segment, previous_id);
     for (const AuditLine& line : std::views::reverse(segment_entries.lines)) {
       const AuditFields fields = line.split_fields();
@@ -191,18 +206,22 @@ std::string format_audit_page(const PlantDirectory& directory, const AuditFilter
   }
   return fmt::format(R"({{"entries":[{}],"has_more":{},"first_id":{},"damaged_count":{}}})"
                      "\n",
-                     entries, entry_count > limit, numbers.empty() ? 1 : read_previous_id(directory, numbers[0]) + 1,
-                     damaged_count);
+                     entries, entry_count > limit,
+                     numbers.empty() ? 1 : read_previous_id(directory, numbers[0], false) + 1, damaged_count);
 }
 
 std::string format_audit_csv_header() { return fmt::format("time,{}\n", fmt::join(kAuditColumns, ",")); }
 
 std::string format_audit_csv_rows(const PlantDirectory& directory, const AuditFilter& filter,
-                                  std::uint64_t segment_number) {
+                                  std::uint64_t segment_number, std::uint64_t& last_id) {
   const LineMatcher matcher(filter);
   const SegmentLines segment(directory, segment_number);
-  const SegmentLines next_segment(directory, segment_number + 1);
-  const SegmentEntries entries(segment, next_segment, read_previous_id(directory, segment_number));
+  if (segment.text.empty()) return {};
+  const std::vector<std::uint64_t> numbers = list_audit_segments(directory);
+  const SegmentLines next_segment(directory, find_next_number(numbers, segment_number));
+  const SegmentEntries entries(segment, next_segment,
+                               std::max(last_id, read_previous_id(directory, segment_number, false)));
+  if (!entries.lines.empty()) last_id = entries.lines.back().id;
   CsvWriter writer;
   for (const AuditLine& line : entries.lines) {
     if (const AuditFields fields = line.split_fields(); matcher.matches_entry(line.id, fields))

@@ -37,8 +37,9 @@ struct AuditSegmentSummary {
                                             std::size_t limit, std::map<std::uint64_t, AuditSegmentSummary>& summaries);
 
 [[nodiscard]] std::string format_audit_csv_header();
-/// Returns the entries of one segment that match, oldest first.
+/// Returns the entries of one segment that match and are above `last_id`, oldest first. Raises `last_id`, so that a
+/// call for the next segment skips their copies.
 [[nodiscard]] std::string format_audit_csv_rows(const PlantDirectory& directory, const AuditFilter& filter,
-                                                std::uint64_t segment_number);
+                                                std::uint64_t segment_number, std::uint64_t& last_id);
 
 }  // namespace peerex

@@ -24,6 +24,9 @@ class AuditState {
   [[nodiscard]] const nlohmann::json& get_users() const { return document_["users"]; }
   /// By condition; see operator/view/alarm_acknowledgements.h.
   [[nodiscard]] const nlohmann::json& get_acknowledgements() const { return document_["acknowledgements"]; }
+  /// See AuditRetention. Only a header stores it; release 0.4.0 wrote none, which gives null.
+  [[nodiscard]] nlohmann::json get_retention() const { return document_.value("retention", nlohmann::json()); }
+  void update_retention(const nlohmann::json& patch) { document_["retention"].merge_patch(patch); }
   [[nodiscard]] std::uint64_t get_last_id() const { return last_id_; }
   [[nodiscard]] std::size_t get_damaged_count() const { return damaged_count_; }
   /// The users that damage has removed.

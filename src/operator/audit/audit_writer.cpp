@@ -38,20 +38,25 @@ bool has_name(const FileDescriptor& file, const std::filesystem::path& path) {
 
 }  // namespace
 
-AuditWriter::AuditWriter(PlantDirectory directory, std::uint64_t segment_count, SegmentVerifier* verifier,
+AuditWriter::AuditWriter(PlantDirectory directory, std::set<std::uint64_t> retained_numbers, SegmentVerifier* verifier,
                          std::uint64_t number, std::string text, std::size_t stored_size)
     : directory_(std::move(directory)),
-      segment_count_(segment_count),
       verifier_(verifier),
-      segments_{{number, std::move(text), stored_size, stored_size}},
+      segments_{{number, std::move(retained_numbers), std::move(text), stored_size, stored_size}},
       append_count_(++get_audit_progress().append_count),
       change_append_count_(get_audit_progress().change_append_count = append_count_),
       write_thread_(std::bind_front(&AuditWriter::run_writes, this)),
       sync_thread_(std::bind_front(&AuditWriter::run_syncs, this)) {}
 
-void AuditWriter::append_text(std::uint64_t number, std::string_view text, bool changes_state) {
+void AuditWriter::start_segment(std::string_view text, std::set<std::uint64_t> retained_numbers) {
   const std::scoped_lock lock(mutex_);
-  if (number != segments_.back().number) segments_.push_back({number});
+  segments_.push_back({segments_.back().number + 1, std::move(retained_numbers), std::string(text)});
+  append_count_ = ++get_audit_progress().append_count;
+  write_signal_.notify_one();
+}
+
+void AuditWriter::append_text(std::string_view text, bool changes_state) {
+  const std::scoped_lock lock(mutex_);
   segments_.back().text += text;
   append_count_ = ++get_audit_progress().append_count;
   if (changes_state) get_audit_progress().change_append_count = change_append_count_ = append_count_;
@@ -188,10 +193,10 @@ void AuditWriter::open_segment(Lock& lock, Segment& segment) {
     create_directories(directory_.get_audit_directory());
     // The other hosts have a replicated log, so it replaces any files.
     if (verifier_ == nullptr) reject_foreign_directory(number, text);
-    const std::uint64_t first_number = number - std::min(number, segment_count_ - 1);
-    if (verifier_ != nullptr) verifier_->remove_segments_before(first_number);
+    if (verifier_ != nullptr) verifier_->retain_segments(segment.retained_numbers);
     for (const std::uint64_t other : list_audit_segments(directory_)) {
-      if (other < first_number) remove(get_audit_segment_path(directory_, other));
+      if (other < number && !segment.retained_numbers.contains(other))
+        remove(get_audit_segment_path(directory_, other));
     }
     const std::filesystem::path path = get_audit_segment_path(directory_, number);
     if (replaces_file) replace_file(path, text, kAuditFileMode);

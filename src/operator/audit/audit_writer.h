@@ -18,13 +18,16 @@ class AuditWriter {
   /// Takes the disk's error, or an empty string.
   using Callback = std::function<void(const std::string&)>;
 
-  /// Continues segment `number`, whose file has the first `stored_size` bytes of `text`. Keeps `segment_count` files.
-  /// `verifier` may be null, and gets the segments that close. Call it before any thread is pinned.
-  AuditWriter(PlantDirectory directory, std::uint64_t segment_count, SegmentVerifier* verifier, std::uint64_t number,
-              std::string text, std::size_t stored_size);
+  /// Continues segment `number`, whose file has the first `stored_size` bytes of `text`. Of the earlier files,
+  /// it keeps `retained_numbers`. `verifier` may be null, and gets the segments that close. Call it before any thread
+  /// is pinned.
+  AuditWriter(PlantDirectory directory, std::set<std::uint64_t> retained_numbers, SegmentVerifier* verifier,
+              std::uint64_t number, std::string text, std::size_t stored_size);
 
-  /// A new `number` closes the previous segment. `changes_state`: the text has a patch.
-  void append_text(std::uint64_t number, std::string_view text, bool changes_state);
+  /// `changes_state`: the text has a patch.
+  void append_text(std::string_view text, bool changes_state);
+  /// Closes the segment, and begins the next with `text`. Of the earlier files, only `retained_numbers` remain.
+  void start_segment(std::string_view text, std::set<std::uint64_t> retained_numbers);
   /// Calls `callback`, possibly on another thread, once the text so far is durable or the disk has failed. Discards it
   /// if `max_count` are waiting.
   void call_when_durable(Callback callback, std::size_t max_count);
@@ -53,6 +56,7 @@ class AuditWriter {
 
   struct Segment {
     std::uint64_t number = 0;
+    std::set<std::uint64_t> retained_numbers;
     std::string text;
     std::size_t written_size = 0;
     std::size_t synced_size = 0;
@@ -87,7 +91,6 @@ class AuditWriter {
   [[nodiscard]] const std::string& select_error() const { return write_error_.empty() ? sync_error_ : write_error_; }
 
   PlantDirectory directory_;
-  std::uint64_t segment_count_;
   /// The device and inode of the directory of the last opened segment. Only the write thread uses it.
   std::optional<std::pair<std::uint64_t, std::uint64_t>> directory_id_;
   SegmentVerifier* verifier_;

@@ -20,9 +20,9 @@ void SegmentVerifier::add_segment(std::uint64_t number, std::string_view text) {
   segments_[number] = segment;
 }
 
-void SegmentVerifier::remove_segments_before(std::uint64_t number) {
+void SegmentVerifier::retain_segments(const std::set<std::uint64_t>& numbers) {
   const std::scoped_lock lock(mutex_);
-  segments_.erase(segments_.begin(), segments_.lower_bound(number));
+  std::erase_if(segments_, [&](const auto& segment) { return !numbers.contains(segment.first); });
 }
 
 void SegmentVerifier::verify_next_segment() {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "operator/plant/plant_directory.h"
@@ -15,8 +16,8 @@ class SegmentVerifier {
   explicit SegmentVerifier(PlantDirectory directory) : directory_(std::move(directory)) {}
 
   void add_segment(std::uint64_t number, std::string_view text);
-  /// Call it before the segments below `number` are deleted.
-  void remove_segments_before(std::uint64_t number);
+  /// Call it before the segments other than `numbers` are deleted.
+  void retain_segments(const std::set<std::uint64_t>& numbers);
 
   /// Reads one segment, and each in turn.
   void verify_next_segment();

@@ -44,13 +44,15 @@ class CsvDownload {
   /// A BodySource.
   Awaitable<std::string> read_part() {
     const std::function<void()> read_segment = [this] {
-      text_ = format_audit_csv_rows(front_end_.get_options().directory, filter_, segment_numbers_.front());
+      text_ = format_audit_csv_rows(front_end_.get_options().directory, filter_, segment_numbers_.front(), last_id_);
     };
     for (; offset_ == text_.size() && !segment_numbers_.empty(); segment_numbers_.pop_front()) {
       const std::shared_ptr<void> lock = co_await download_mutex.acquire_lock();
       co_await run_in_worker_thread(read_segment);
       offset_ = 0;
     }
+    // Another host can have removed the user.
+    co_await require_current_view(front_end_);
     const auto state = co_await require_audit_state(front_end_);
     if (is_revoked(*state, user_.name, user_.token_hash)) throw std::runtime_error("the token has been revoked");
     std::string part = text_.substr(offset_, kDownloadPartBytes);
@@ -67,6 +69,7 @@ class CsvDownload {
   std::deque<std::uint64_t> segment_numbers_;
   std::string text_ = format_audit_csv_header();
   std::size_t offset_ = 0;
+  std::uint64_t last_id_ = 0;
 };
 
 struct AuditRequest {

@@ -10,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-/// More than the gateways can have in progress.
+/// Of the newest entries, and of the older attempts that have no result yet. The gateways have fewer in progress.
 constexpr std::size_t kMaxRecentEntryCount = 4096;
 constexpr std::chrono::seconds kCheckInterval{1};
 /// A write reaches only the page cache. Once one has taken longer, the plant continues without it.
@@ -20,7 +20,6 @@ constexpr std::chrono::milliseconds kWriteTimeout{250};
 
 void AuditService::advance(TimeNs time_ns) {
   time_ns_ = time_ns;
-  log_.end_dropping();
   if (!log_.is_replicated()) return;
   const auto now = std::chrono::steady_clock::now();
   if (now < next_check_time_) return;
@@ -51,20 +50,49 @@ json AuditService::add_report(json report, const json& patch) {
   if (is_first) {
     recent_keys_.push_back(position->first);
     has_new_entry_ = true;
+    entry.awaits_gateway = !report.contains("result") && report.value("action", "") == "setpoint";
   } else {
     report["id"] = entry.id;
     // Each unit's part of a station's setpoint reports the attempt, and an attempt can arrive after its result.
     if (!report.contains("result") && patch.is_null()) return report;
+    // A host that was cut off reports a timeout after the others have seen the acknowledgement.
+    if (entry.is_acknowledged) return report;
   }
   report.emplace("result", "unknown");
+  entry.is_acknowledged = report["result"] == get_name(SetpointResult::kAcknowledged);
   report["plant_ms"] = to_ms(entry.time_ns / kMicrosecond * kMicrosecond);
   if (report.contains("unit")) update_setpoints(report, entry, is_first);
   report["id"] = entry.id = log_.append_entry(report, patch);
-  if (recent_keys_.size() > kMaxRecentEntryCount) {
-    recent_entries_.erase(recent_keys_.front());
-    recent_keys_.pop_front();
-  }
+  forget_old_entries();
   return report;
+}
+
+void AuditService::forget_old_entries() {
+  for (; recent_keys_.size() > kMaxRecentEntryCount; recent_keys_.pop_front()) {
+    if (recent_entries_.at(recent_keys_.front()).awaits_gateway) {
+      overdue_keys_.push_back(recent_keys_.front());
+    } else {
+      recent_entries_.erase(recent_keys_.front());
+    }
+  }
+  for (; overdue_keys_.size() > kMaxRecentEntryCount; overdue_keys_.pop_front())
+    recent_entries_.erase(overdue_keys_.front());
+}
+
+void AuditService::add_gateway_result(const json& report, bool is_logged) {
+  if (const auto entry = recent_entries_.find(report.at("key")); entry != recent_entries_.end())
+    entry->second.awaits_gateway = false;
+  // Without an entry, the attempt has had no effect.
+  if (!is_logged && has_room(report)) add_report(report);
+}
+
+bool AuditService::has_room(const json& report) {
+  return recent_entries_.contains(report.at("key")) || log_.has_room();
+}
+
+void AuditService::add_station_setpoint(UnitId unit, const Setpoint& setpoint) {
+  std::optional<Setpoint>& newest = setpoints_.at(unit);
+  if (!newest || newest->version < setpoint.version) newest = setpoint;
 }
 
 void AuditService::update_setpoints(json& report, RecentEntry& entry, bool is_first) {

@@ -30,6 +30,12 @@ class AuditService {
   /// has its "unit", and the setpoint that the gateway knows as "old_mode", "old_value" and "old_version". Returns the
   /// entry, with its id.
   nlohmann::json add_report(nlohmann::json report, const nlohmann::json& patch = nullptr);
+  /// Takes a gateway's last report of an entry. `is_logged`: add_report() has had the same.
+  void add_gateway_result(const nlohmann::json& report, bool is_logged);
+  /// Returns whether the log can take `report`. Otherwise its request must have no effect.
+  [[nodiscard]] bool has_room(const nlohmann::json& report);
+  /// Takes a setpoint that `unit` has acknowledged as a part of a station request.
+  void add_station_setpoint(UnitId unit, const Setpoint& setpoint);
   /// Logs `report`, and adds `acknowledgements` to the stored ones.
   void acknowledge_alarms(nlohmann::json report, const nlohmann::json& acknowledgements);
   /// See change_user().
@@ -48,7 +54,7 @@ class AuditService {
   /// The log is no part of this state, because a return to a snapshot must not shorten it.
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(recent_entries_, recent_keys_);
+    archive(recent_entries_, recent_keys_, overdue_keys_);
     archive.transfer_fixed(setpoints_);
   }
 
@@ -58,11 +64,14 @@ class AuditService {
     std::uint64_t id = 0;
     TimeNs time_ns = 0;
     std::optional<Setpoint> old_setpoint;
+    bool awaits_gateway = false;
+    bool is_acknowledged = false;
   };
 
   /// Sets the old value of a setpoint's `report` to the newest one that precedes it.
   void update_setpoints(nlohmann::json& report, RecentEntry& entry, bool is_first);
 
+  void forget_old_entries();
   void rethrow_damage();
 
   AuditLog& log_;
@@ -72,6 +81,8 @@ class AuditService {
   /// By key, and the keys in the order of their first reports.
   std::map<std::string, RecentEntry> recent_entries_;
   std::deque<std::string> recent_keys_;
+  /// Older keys, whose gateway had not reported a result when they left recent_keys_.
+  std::deque<std::string> overdue_keys_;
   /// By UnitId, the newest acknowledged setpoint. One gateway can learn of the other's a few cycles after its client.
   std::vector<std::optional<Setpoint>> setpoints_;
 };

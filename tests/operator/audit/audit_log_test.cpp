@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <random>
+#include <ranges>
+
 #include "core/error.h"
 #include "core/state_archive.h"
 #include "core/temporary_directory.h"
@@ -161,28 +164,112 @@ TEST_F(AuditLogTest, LoadingACheckpointRemovesLaterLinesAndChangesNoSharedFile) 
   EXPECT_EQ(read_file(link), shared_text);
 }
 
-TEST_F(AuditLogTest, BuffersALimitedSizeWhileTheDiskRefusesWrites) {
+TEST_F(AuditLogTest, FullBufferOmitsRefusalsAndThenHasNoRoomButLosesNoChange) {
   create_directories(directory_.get_state_directory());
-  AuditLog log(directory_, kLimits);
+  AuditLog log(directory_, {2000, 100});
   // No directory can be created through a dangling link.
   create_symlink(root_.get_path() / "absent", directory_.get_audit_directory());
-  for (int index = 0; index < 100; ++index) append_setpoint(log);
+  for (int index = 0; index < 300; ++index) append_setpoint(log, "refused");
+  std::vector<json> ids;
+  while (log.has_room() && ids.size() < 300) ids.insert(ids.begin(), append_setpoint(log));
+  EXPECT_THAT(ids.size(), testing::AllOf(testing::Gt(10), testing::Lt(100)));
+  for (const json& id : std::views::reverse(ids)) append_setpoint(log, "acknowledged", {{"id", id}});
   add_user(log, "ann");
   EXPECT_FALSE(log.get_write_error().empty());
   remove(directory_.get_audit_directory());
   EXPECT_EQ(log.sync_lines(), "");
-  EXPECT_TRUE(has_user("ann"));
-  EXPECT_EQ(append_setpoint(log), 102);
-  EXPECT_EQ(log.get_write_error(), "");
-  EXPECT_EQ(list_values("id").back(), 1);
-  EXPECT_LT(list_values("id").size(), 30);
+  EXPECT_TRUE(has_user("ann") && log.has_room());
+  EXPECT_EQ(list_values("id", {{{"action", "setpoint"}, {"result", "acknowledged"}}}), ids);
+  EXPECT_LT(list_values("id", {{{"result", "refused"}}}).size(), 100);
+}
+
+TEST_F(AuditLogTest, RefusalsDisplaceNoChange) {
+  constexpr AuditLogLimits kLargerLimits{1000, 4};
+  for (const unsigned seed : {1, 2, 3, 4}) {
+    remove_all(directory_.get_audit_directory());
+    summaries_.clear();
+    std::mt19937 random(seed);
+    std::optional<AuditLog> log(std::in_place, directory_, kLargerLimits);
+    std::vector<json> expected_ids;
+    // Their lines fill less than three segments.
+    while (expected_ids.size() < 20) {
+      const bool is_change = random() % 3 != 0;
+      const std::uint64_t id = append_setpoint(*log);
+      for (auto count = random() % 4; count > 0; --count) append_setpoint(*log, "refused");
+      append_setpoint(*log, is_change ? "acknowledged" : "refused", {{"id", id}});
+      if (is_change) expected_ids.insert(expected_ids.begin(), id);
+      for (auto count = random() % 4 == 0 ? 80 : 0; count > 0; --count) append_setpoint(*log, "refused");
+      if (random() % 4 == 0) log.emplace(directory_, kLargerLimits);
+      ASSERT_EQ(list_values("id", {{{"result", "acknowledged"}}}), expected_ids);
+      ASSERT_THAT(list_values("id", {{{"result", "unknown"}}}), ElementsAre());
+    }
+    EXPECT_GT(log->get_segment_number(), 15);
+    EXPECT_LE(list_audit_segments(directory_).size(), 10);
+    std::string rows;
+    for (std::uint64_t last_id = 0; const std::uint64_t number : list_audit_segments(directory_))
+      rows += format_audit_csv_rows(directory_, {}, number, last_id);
+    EXPECT_EQ(std::ranges::count(rows, '\n'), list_values("id").size());
+  }
+}
+
+TEST_F(AuditLogTest, CompletesCopiesThatAKillHasInterrupted) {
+  constexpr AuditLogLimits kLargerLimits{1000, 2};
+  std::optional<AuditLog> log(std::in_place, directory_, kLargerLimits);
+  for (int index = 0; index < 3; ++index) append_setpoint(*log, "acknowledged");
+  while (log->get_segment_number() == 1) append_setpoint(*log, "refused");
+  log.reset();
+  resize_file(get_audit_segment_path(directory_, 2), read_audit_segment(directory_, 2).find('\n') + 80);
+  log.emplace(directory_, kLargerLimits);
+  while (log->get_segment_number() < 5) append_setpoint(*log, "refused");
+  EXPECT_THAT(list_audit_segments(directory_), ElementsAre(4, 5));
+  EXPECT_THAT(list_values("id", {{{"result", "acknowledged"}}}), ElementsAre(3, 2, 1));
+}
+
+TEST_F(AuditLogTest, KeepsTheChangesOfSegmentsWhoseHeadersHaveNoRetention) {
+  create_directories(directory_.get_audit_directory());
+  for (int number = 1; number <= 3; ++number) {
+    replace_file(get_audit_segment_path(directory_, number),
+                 format_audit_line({{"id", number - 1}}, {{"format_version", 1}}) +
+                     format_audit_line({{"id", number}, {"result", "applied"}}, nullptr));
+  }
+  AuditLog log(directory_, kLimits);
+  while (log.get_segment_number() < 20) append_setpoint(log, "refused");
+  EXPECT_THAT(list_values("id", {{{"result", "applied"}}}), ElementsAre(3, 2, 1));
+}
+
+TEST_F(AuditLogTest, LateTimeoutDoesNotReplaceAnAcknowledgement) {
+  AuditLog log(directory_);
+  AuditService service(log, 1);
+  service.add_report({{"key", "a"}, {"action", "setpoint"}});
+  service.add_report({{"key", "a"}, {"action", "setpoint"}, {"result", "acknowledged"}});
+  service.add_gateway_result({{"key", "a"}, {"action", "setpoint"}, {"result", "unknown"}}, false);
+  log.write_lines();
+  EXPECT_THAT(list_values("result"), ElementsAre("acknowledged"));
+}
+
+TEST_F(AuditLogTest, ResultOfAPausedGatewayJoinsItsAttemptAfterManyOtherEntries) {
+  AuditLog log(directory_);
+  AuditService service(log, 1);
+  json report{{"key", "paused"}, {"action", "setpoint"}};
+  service.add_report(report);
+  for (int index = 0; index < 5000; ++index) {
+    json other{{"key", std::to_string(index)}, {"action", "setpoint"}};
+    service.add_report(other);
+    other["result"] = "acknowledged";
+    service.add_gateway_result(other, false);
+  }
+  report["result"] = "refused";
+  service.add_gateway_result(report, false);
+  log.write_lines();
+  EXPECT_THAT(list_values("id", {{{"result", "refused"}}}), ElementsAre(1));
 }
 
 TEST_F(AuditLogTest, CsvKeepsTextAsTextAndNumbersAsNumbers) {
   AuditLog log(directory_);
   append_setpoint(log, "refused",
                   {{"request_id", "=1+1"}, {"reason", "a\t\"b\"\n"}, {"new_value", -0.5}, {"target", "-u"}});
-  EXPECT_EQ(format_audit_csv_rows(directory_, {}, 1),
+  std::uint64_t last_id = 0;
+  EXPECT_EQ(format_audit_csv_rows(directory_, {}, 1, last_id),
             "2023-11-14T22:13:20.123Z,1,1700000000123,,,,,,setpoint,'-u,,,,-0.5,refused,\"a\t\"\"b\"\"\n\",'=1+1,\n");
 }
 
