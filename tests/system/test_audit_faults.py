@@ -1,5 +1,7 @@
 """The audit log's disk fails, hangs, or damages its files."""
 
+import json
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -82,6 +84,37 @@ def test_return_on_a_full_volume_has_one_entry_after_a_kill(volume, is_written_l
     volume.with_suffix(".full").unlink(missing_ok=True)
     with start_plant("--jobs", 1) as plant:
         assert list_actions(plant).count("snapshot_restore") == 1
+
+
+def test_refused_requests_leave_room_for_changes_in_the_buffer(volume):
+    with start_plant(*SMALL_PLANT) as plant:
+        viewer = connect_client(plant, add_user("plant", "ann", "viewer"))
+        volume.with_suffix(".full").touch()
+        viewer.fill_audit_log(6500)
+        wait_until(lambda: plant.send_request("units/u01/setpoint", {"value_pu": 1.002})[0] == 200, TIMEOUT_S)
+        volume.with_suffix(".full").unlink()
+        wait_until(lambda: connect_client(plant).list_entries("action=setpoint&result=acknowledged"), TIMEOUT_S)
+
+
+def test_changes_are_refused_while_the_buffer_is_full(volume):
+    with start_plant(*SMALL_PLANT) as plant:
+        viewer = connect_client(plant, add_user("plant", "ann", "viewer"))
+        volume.with_suffix(".full").touch()
+        viewer.fill_audit_log(4200)
+        # The removal of a user takes 8 KiB, and is never refused.
+        for command in ("add", "remove") * 480:
+            with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+                connection.connect("plant/operator/control.socket")
+                request = {"version": 1, "command": "change_user", "name": "bob", "audit": {"unix_ms": 0}}
+                connection.send(json.dumps(request | ({"role": "viewer", "token_hash": "0"} if command == "add" else {})
+                                           ).encode())
+                connection.recv(4096)
+        status, reply = plant.send_request("units/u01/setpoint", {"value_pu": 1.002})
+        assert (status, reply["reason"]) == (503, "overloaded")
+        assert plant.send_request("faults", LATE_FAULT)[0] == 503
+        assert plant.fetch_json("faults")["faults"] == [] and plant.fetch_json("units/u01/setpoint")["version"] == 0
+        volume.with_suffix(".full").unlink()
+        wait_until(lambda: plant.send_request("faults", LATE_FAULT)[0] == 200, TIMEOUT_S)
 
 
 def test_down_reports_the_entries_that_the_disk_still_refuses(volume):
@@ -167,6 +200,41 @@ def test_host_whose_volume_hangs_accepts_no_removed_token(volume):
         assert client.send_request("session")[0] == 503
         Path("volume_c.hung").unlink()
         wait_until(lambda: client.send_request("session")[0] == 401, TIMEOUT_S)
+
+
+def test_host_without_a_majority_refuses_changes_logs_none_and_ends_its_downloads():
+    with prepare_hosts(SHARES_WITHOUT_RACKS) as hosts, socket.socket() as download:
+        hosts.start_hosts(*"abc")
+        executor = wait_for_redundancy(hosts)["run"]["simulator_host"]
+        follower = "c" if executor != "c" else "b"
+        address = f"{hosts.addresses[follower]}:{hosts.http_port}"
+        viewer, engineer = Client(address, add_user(executor, "ann", "viewer")), Client(address, hosts.read_token("a"))
+        viewer.fill_audit_log(800)
+        download.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        download.connect((hosts.addresses[follower], hosts.http_port))
+        download.sendall(f"GET /api/v1/audit?format=csv HTTP/1.0\r\nHost: {address}\r\n"
+                         f"Authorization: Bearer {viewer.token}\r\n\r\n".encode())
+        assert b" 200 " in download.recv(100)
+        hosts.proxy.isolated_hosts = {follower}
+        wait_until(lambda: engineer.send_request("status")[0] == 503, TIMEOUT_S)
+        assert len(download.makefile("rb").read()) < 400_000
+        for path, body in [("units/u01/setpoint", {"value_pu": 1.001}), ("faults", LATE_FAULT),
+                           ("station/setpoint", {"mode": "bus_voltage", "value_pu": 1.001})]:
+            status, reply = engineer.send_request(path, body)
+            assert (status, reply["result"]) == (503, "refused")
+        hosts.proxy.isolated_hosts = set()
+        wait_for_redundancy(hosts)
+        hosts.wait_for_status(follower)
+        assert engineer.list_entries("user=plant-token") == []
+
+
+def test_old_value_is_that_of_a_station_request_which_the_gateway_has_not_seen():
+    with start_plant(*SMALL_PLANT) as plant:
+        plant.wait_for_time(plant.inject_fault("isolate", "gateway2"))
+        wait_until(lambda: plant.send_request("station/setpoint", {"mode": "bus_voltage", "value_pu": 1.001})[0] == 200)
+        assert plant.send_request("units/u01/setpoint", {"value_pu": 1.002}, 1)[0] != 200
+        entry = connect_client(plant).list_entries()[-1]
+        assert (entry["old_mode"], entry["old_value"]) == ("bus_voltage", 1.001)
 
 
 def flip_bit(path):

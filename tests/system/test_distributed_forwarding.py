@@ -94,11 +94,32 @@ def test_forwarded_setpoint_that_is_lost_with_the_executor_replaces_no_newer_one
     assert wait_for_document(hosts, "c", "units/u01/setpoint")["version"] == version
 
 
+def test_forwarded_setpoint_without_an_answer_discloses_its_generated_id(hosts):
+    with block_replica(hosts, "c"):
+        wait_for_document(hosts, "c", "status")
+        hosts.freeze_host("a")
+        _, reply = send_request(hosts, "c", "units/u01/setpoint", {"value_pu": 1.003})
+    # On an overloaded machine, the host can have stopped forwarding.
+    assert reply["result"] == "refused" or "-gateway-" in reply["request_id"]
+
+
 def test_only_a_host_can_name_a_requests_origin(hosts):
     token = run_peerex("user", "add", "ann", "--role", "operator", "--directory", "b").stdout.split()[-1]
     status, document = send_request(hosts, "a", "units/u01/setpoint", make_setpoint(1.002),
                                     **{"Authorization": f"Bearer {token}", "Peerex-Origin": f"{token} 0 192.0.2.1"})
     assert (status, document["error"]) == (403, "only the plant's hosts may send Peerex-Origin")
+
+
+def test_executor_writes_under_the_id_that_the_forwarding_host_has_generated(hosts):
+    def write_setpoint():
+        request_id = f"px-0-gateway-{uuid4().hex}"
+        headers = {"Peerex-Origin": f"{hosts.read_token('a')} {time.monotonic_ns()} 192.0.2.1",
+                   "Peerex-Request-Id": request_id}
+        status, reply = send_request(hosts, "a", "units/u01/setpoint", {"value_pu": 1.002}, **headers)
+        assert status != 200 or reply["request_id"] == request_id
+        return status == 200
+
+    wait_until(write_setpoint, TIMEOUT_S)
 
 
 def test_forwarded_setpoint_expires_by_its_arrival_at_the_first_host(hosts):

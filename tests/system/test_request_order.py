@@ -9,6 +9,7 @@ import socket
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from pathlib import Path
@@ -82,6 +83,58 @@ def test_write_that_waits_for_the_log_is_superseded_by_a_later_one(has_waiting_r
             assert connect_clients(hosts).wait_for_document(SETPOINT_PATH)["value_pu"] == pytest.approx(0.99)
 
 
+@pytest.mark.parametrize(("later_unit", "mode"), [("u01", "voltage"), ("u02", "bus_voltage")])
+def test_write_that_waits_in_the_gateway_of_a_slow_plant_does_not_replace_a_later_one(later_unit, mode):
+    with start_plant(*SMALL_PLANT, "--speed", 0.02) as plant:
+        plant.inject_fault("isolate", "gateway1", "duration_ms=30")
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 3)
+        with begin_write(plant, "u01", {"mode": mode, "value_pu": 1.01}) as old_write:
+            time.sleep(CLIENT_TIMEOUT_S)
+            body = {"mode": mode, "value_pu": 0.99}
+            wait_until(lambda: plant.send_request(f"units/{later_unit}/setpoint", body, 1)[0] == 200, TIMEOUT_S)
+            old_write.getresponse()
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 60)
+        document = plant.fetch_json(SETPOINT_PATH, 1) if mode == "voltage" else plant.read_status()["station"]
+        assert document["value_pu"] == 0.99
+        subprocess.run([PROGRAM, "down", "--directory", plant.directory], timeout=TIMEOUT_S)
+        assert read_report(plant.directory)["promises"]["setpoint"]["verdict"] == "pass"
+    subprocess.run([PROGRAM, "run", "plant/replay.toml", "--runtime", "inprocess", "--output", "replay"])
+    run_peerex("compare", "plant", "replay", "--exit-code")
+
+
+def test_queue_is_shed_once_a_client_has_given_up():
+    def count_shed_writes():
+        with begin_write(plant, "u01", {"value_pu": 1.001}):
+            pass
+        wait_until(lambda: plant.send_request(SETPOINT_PATH, {"value_pu": 1.001})[0] == 200, TIMEOUT_S)
+        with ExitStack() as stack:
+            writes = [stack.enter_context(begin_write(plant, "u01", {"value_pu": 1.001})) for _ in range(60)]
+            time.sleep(CLIENT_TIMEOUT_S)
+            plant.send_request(SETPOINT_PATH, {"value_pu": 1.001})
+            return sum(json.load(write.getresponse()).get("reason") == "timeout" for write in writes)
+
+    with start_plant(*SMALL_PLANT, "--speed", 0.03) as plant:
+        assert any(count_shed_writes() for _ in range(4))
+
+
+def test_station_request_that_expired_in_a_pause_is_not_written_later():
+    with start_plant(*SMALL_PLANT) as plant, ThreadPoolExecutor() as executor:
+        wait_until(lambda: plant.send_request("station/setpoint", {"mode": "bus_voltage", "value_pu": 1})[0] == 200)
+        plant.wait_for_time(plant.read_status()["plant_ms"] + 300)
+        request_id = f"px-{plant.read_status()['station']['version']}-shift"
+        process_id = read_process_table(plant.directory)["gateway1"]
+        plant.inject_fault("pause", "gateway1")
+        wait_until(lambda: has_stopped(process_id), TIMEOUT_S)
+        reply = executor.submit(plant.send_request, "station/setpoint", {
+            "mode": "bus_voltage", "value_pu": 1.02, "request_id": request_id, "attempt": "first"})
+        time.sleep(3 * CLIENT_TIMEOUT_S)
+        wait_until(lambda: plant.send_request("units/u02/setpoint", {"value_pu": 1.001}, 1)[0] == 200, TIMEOUT_S)
+        plant.run_command("clear")
+        assert reply.result()[0] == 504
+        wait_until(lambda: Path("plant/operator/gateway1_attempts.json").read_text() == "[]", TIMEOUT_S)
+        assert plant.fetch_json(SETPOINT_PATH)["value_pu"] == 1
+
+
 def start_with_slow_log(hosts, delay_ms):
     marker = Path("slow").resolve()
     hosts.environments = dict.fromkeys("abc", {"LD_PRELOAD": build_library("slow_sync.c"),
@@ -92,19 +145,21 @@ def start_with_slow_log(hosts, delay_ms):
     marker.touch()
 
 
-def test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow():
+@pytest.mark.parametrize(("sync_ms", "interval_s"), [(150, 0.1), (300, 0.025)])
+def test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow(sync_ms, interval_s):
     def count_acknowledgements():
         with ExitStack() as stack:
             writes = []
-            for _ in range(20):
+            for _ in range(write_count):
                 writes.append(write_modbus(stack, hosts.addresses["a"], hosts.modbus_port, 1.01))
-                time.sleep(0.1)
+                time.sleep(interval_s)
             return sum(map(is_acknowledged, writes))
 
+    write_count = round(2 / interval_s)
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
-        start_with_slow_log(hosts, 150)
+        start_with_slow_log(hosts, sync_ms)
         # The log's change of speed, like a pause of a loaded machine, looks like a stall at first.
-        assert any(count_acknowledgements() >= 16 for _ in range(8))
+        assert any(count_acknowledgements() >= 0.8 * write_count for _ in range(8))
 
 
 def test_burst_that_waits_for_a_slow_log_does_not_replace_a_later_write():

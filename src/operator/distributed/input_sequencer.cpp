@@ -12,8 +12,6 @@ constexpr Cycle kHorizonCycleCount = 128;
 constexpr Cycle kMaxLeadCycleCount = kHorizonCycleCount / 2;
 /// A gateway has given a write its version, or has ended it, within about this many cycles.
 constexpr Cycle kMaxGapCycleCount = 40;
-/// A gateway gives its queued writes their versions about four times as fast.
-constexpr Cycle kCyclesPerQueuedWrite = 4;
 
 }  // namespace
 
@@ -52,6 +50,7 @@ void InputSequencer::log_requests(const std::stop_token& stop, RequestExpiry exp
       LoggedRequest& request = inputs.requests[index];
       nlohmann::json& document = documents[index];
       expiry.mark_request(document);
+      if (RequestExpiry::is_write(document)) document["epoch"] = epoch_;
       request.packet = format_json(document);
       if (document["command"] == get_name(SimulatorCommand::kStop)) {
         for (const auto& [host, report] : monitor_.list_reports()) inputs.stopped_boots.push_back(report.boot_id);
@@ -77,16 +76,12 @@ void InputSequencer::order_superseded_writes(const RequestExpiry& expiry) {
   // The plant passes such gaps twice as fast as clients can cause them.
   const Cycle gap_cycle_count = std::clamp<Cycle>(
       std::chrono::nanoseconds(kMinClientTimeout).count() / 2 / cycle_time_.get_average_ns(), 1, kMaxGapCycleCount);
-  std::map<nlohmann::json, Cycle> counts_by_unit;
-  for (const WaitingWrite& write : waiting_writes_)
-    counts_by_unit[write.request["unit"]] += expiry.is_superseded(write.request) ? 1 : 0;
   std::map<Cycle, CycleInputs> expiries;
   std::erase_if(waiting_writes_, [&](const WaitingWrite& write) {
     if (!expiry.is_superseded(write.request)) return false;
-    // With a log that is always this slow, each write would expire in favour of the next. But the gap must cover the
-    // unit's queue at a gateway.
-    if (read_monotonic_clock_ns() < write.due_time_ns + 2 * last_commit_wait_ns_ &&
-        counts_by_unit[write.request["unit"]] * kCyclesPerQueuedWrite <= gap_cycle_count) {
+    // With a log that is always this slow, each write would expire in favour of the next. PendingWrites keeps the order
+    // of those that are still in a gateway's queue after the gap.
+    if (read_monotonic_clock_ns() < write.due_time_ns + 2 * last_commit_wait_ns_) {
       last_input_cycle_ = std::max(last_input_cycle_, write.cycle + gap_cycle_count);
       return false;
     }

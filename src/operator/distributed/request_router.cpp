@@ -24,7 +24,7 @@ constexpr std::size_t kMaxPendingRequestCount = 4096;
 void refuse_request(const FileDescriptor& connection, std::string_view message) {
   // Closing a socket with an unread request would discard the reply.
   std::ignore = receive_control_packet(connection.get());
-  send_control_packet(connection.get(), format_unavailable_reply(message));
+  send_control_packet(connection.get(), format_refusal_reply(message));
 }
 
 }  // namespace

@@ -193,6 +193,9 @@ Awaitable<void> store_acknowledgements(const HttpCall& call, const NewAcknowledg
       std::ignore = co_await call.front_end.call_simulator(SimulatorCommand::kAudit, request);
     } catch (const InputError&) {
       throw;
+    } catch (const RefusedRequest& error) {
+      if (&batch == &acknowledgements.batches.get_patches().front()) throw;
+      throw UnconfirmedRequest(error.what());
     } catch (const std::runtime_error& error) {
       throw UnconfirmedRequest(error.what());
     }

@@ -47,6 +47,8 @@ constexpr std::chrono::milliseconds kMaxStepInterval{250};
 constexpr std::size_t kMinRememberedPauseCount = 64;
 /// A quarter of a unit's request queue. No other host knows a stored attempt until it is recorded.
 constexpr std::size_t kMaxConcurrentRecordCount = RequestQueue::kCapacity / 4;
+/// How long queues are shed after the last sign of an overload.
+constexpr std::chrono::seconds kSheddingDuration{10};
 /// Twice the longest segment of a running plant. A greater difference comes from a fault of a gateway's clock.
 constexpr Cycle kMaxGatewaySkewCycles = 8;
 
@@ -56,6 +58,7 @@ RetryPolicy get_retry_policy(AttemptKind kind) {
   if (kind == AttemptKind::kRetry) return RetryPolicy::kRetry;
   if (kind == AttemptKind::kAbandoned) return RetryPolicy::kAbandoned;
   if (kind == AttemptKind::kConditional) return RetryPolicy::kConditional;
+  if (kind == AttemptKind::kExpired) return RetryPolicy::kExpired;
   return kind == AttemptKind::kOnly ? RetryPolicy::kNone : RetryPolicy::kPossible;
 }
 
@@ -153,6 +156,7 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
     co_return co_await attempt_setpoint(submission, nullptr);
   nlohmann::json report = make_setpoint_report(model_, submission);
   SetpointOutcome outcome = co_await attempt_setpoint(submission, report);
+  if (outcome.is_host_unavailable) co_return outcome;
   if (submission.returns_request_id) report["request_id"] = outcome.request_id;
   co_await log_result(complete_report(std::move(report), outcome.reply));
   co_return outcome;
@@ -160,13 +164,11 @@ Awaitable<SetpointOutcome> FrontEnd::submit_setpoint(SetpointSubmission submissi
 
 Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submission, nlohmann::json audit_report) {
   const auto& [unit, mode, value_pu, request_id, arrival_time, returns_request_id, declared_kind, actor, is_overloaded,
-               is_station_part] = submission;
+               is_station_part, generated_request_id] = submission;
   const TimeNs start_ns = step_time_ns_;
-  const std::uint64_t known_version = model_.get_request_id_version(unit, mode);
-  SetpointOutcome outcome{
-      .reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
-      .request_id = request_id.empty() ? make_gateway_request_id(known_version, generate_token()) : request_id,
-      .reply_time_ns = start_ns};
+  SetpointOutcome outcome{.reply = {.result = SetpointResult::kRefused, .reason = ReplyReason::kInvalidValue},
+                          .request_id = select_request_id(submission),
+                          .reply_time_ns = start_ns};
   const bool is_valid = is_valid_setpoint(model_.get_plant().units[unit].regulator, mode, value_pu);
   ClientRequest request{.request_key = derive_seed(0, outcome.request_id),
                         .value_pu = value_pu,
@@ -202,6 +204,8 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
     is_answered_by_step = pending->reply_time_ns.has_value();
     outcome.is_host_unavailable = pending->is_host_unavailable;
     may_reach_log = options_.log_timeout && !is_answered_by_step && !outcome.is_host_unavailable;
+    if (is_answered_by_step && outcome.reply.reason == ReplyReason::kTimeout && decision_time < shedding_end_time_)
+      start_shedding();
     outcome.reply_time_ns = pending->reply_time_ns.value_or(step_time_ns_);
     outcome.latency_ns = std::max<TimeNs>(outcome.reply_time_ns - start_ns, 0);
   }
@@ -226,6 +230,14 @@ Awaitable<SetpointOutcome> FrontEnd::attempt_setpoint(SetpointSubmission submiss
   if (!is_station_part && !is_overloaded) count_result(outcome.reply.result, outcome.latency_ns);
   co_return outcome;
 }
+
+std::string FrontEnd::select_request_id(const SetpointSubmission& submission) const {
+  if (!submission.request_id.empty()) return submission.request_id;
+  if (!submission.generated_request_id.empty()) return submission.generated_request_id;
+  return make_gateway_request_id(model_.get_request_id_version(submission.unit, submission.mode), generate_token());
+}
+
+void FrontEnd::start_shedding() { shedding_end_time_ = std::chrono::steady_clock::now() + kSheddingDuration; }
 
 Awaitable<void> FrontEnd::finish_station_attempt(SetpointSubmission submission, SetpointResult result,
                                                  TimeNs latency_ns) {
@@ -309,9 +321,9 @@ Awaitable<std::shared_ptr<FrontEnd::PendingRequest>> FrontEnd::execute_request(C
                            {"is_read", request.kind == AttemptKind::kRead},
                            {"gateway", model_.get_gateway()}};
   if (!audit_report.is_null()) arguments["audit"] = std::move(audit_report);
-  // An abandoned attempt writes nothing, so it is never too late.
-  if (request.kind != AttemptKind::kAbandoned)
-    arguments["expiry_time"] = (arrival_time + kMaxRequestAge).time_since_epoch().count();
+  if (std::chrono::steady_clock::now() < shedding_end_time_) arguments["sheds_queue"] = true;
+  // A notice writes nothing, so it is never too late.
+  if (!is_notice(request.kind)) arguments["expiry_time"] = (arrival_time + kMaxRequestAge).time_since_epoch().count();
   pending->decision_time = decision_time;
   pending_requests_.push_back(pending);
   if (options_.log_timeout) spawn_task(watch_majority(pending));
@@ -355,8 +367,7 @@ Awaitable<bool> FrontEnd::record_stored_attempt(UnrecordedAttempt attempt) {
       .value_pu = attempt.value_pu, .unit = attempt.unit, .mode = attempt.mode, .kind = AttemptKind::kAbandoned};
   const auto notice = co_await execute_request(request, attempt.request_id, get_time(), std::nullopt);
   if (!notice->reply_time_ns) co_return false;
-  // That record expires a retry after any later setpoint. One from before it needs a record with version 0, which a
-  // declared retry leaves unless it finds the id's binding.
+  // That record expires a retry after any later setpoint. One from before it needs a record with version 0.
   const std::optional<Setpoint> setpoint = co_await read_setpoint(attempt.unit, get_time());
   if (!setpoint) co_return false;
   // In a station's mode, the newer request can have skipped the unit or have gone to another.
@@ -364,10 +375,9 @@ Awaitable<bool> FrontEnd::record_stored_attempt(UnrecordedAttempt attempt) {
       is_station_mode(attempt.mode) ? model_.get_request_id_version(attempt.unit, attempt.mode) : 0;
   if (std::max(setpoint->version, station_version) > attempt.known_version &&
       hash_version(std::max(setpoint->version, station_version)) != parse_version_hash(attempt.request_id)) {
-    request.kind = AttemptKind::kRetry;
-    const auto retry = co_await execute_request(request, attempt.request_id, get_time(), std::nullopt);
-    if (retry->reply->result == SetpointResult::kUnknown && retry->reply->reason != ReplyReason::kRequestIdExpired)
-      co_return false;
+    request.kind = AttemptKind::kExpired;
+    const auto expiry = co_await execute_request(request, attempt.request_id, get_time(), std::nullopt);
+    if (!expiry->reply_time_ns) co_return false;
   }
   unrecorded_attempts_.remove_attempt(attempt.unit, attempt.request_id);
   co_return true;
@@ -422,6 +432,7 @@ Awaitable<std::optional<ClientReply>> FrontEnd::forward_request(std::shared_ptr<
     pending->read_execution_time(packet);
     pending->is_host_unavailable = nlohmann::json::parse(packet, nullptr, false).contains("is_unavailable");
     const nlohmann::json reply = parse_simulator_reply(packet);
+    if (reply.value("is_log_full", false)) co_return make_unwritten_reply(pending->request, ReplyReason::kOverloaded);
     if (reply.at("is_expired")) co_return make_unwritten_reply(pending->request, ReplyReason::kTimeout);
   } catch (const std::runtime_error&) {
     co_return std::nullopt;

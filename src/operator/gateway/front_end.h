@@ -60,6 +60,8 @@ struct SetpointSubmission {
   /// It is one unit's part of a station request, which has decided `declared_kind` and calls
   /// FrontEnd::finish_station_attempt().
   bool is_station_part = false;
+  /// If `request_id` is empty, this takes the place of the id that the gateway would generate.
+  std::string generated_request_id;
 };
 
 struct SetpointOutcome {
@@ -108,6 +110,11 @@ class FrontEnd {
   [[nodiscard]] Awaitable<void> finish_station_attempt(SetpointSubmission submission, SetpointResult result,
                                                        TimeNs latency_ns);
   void count_result(SetpointResult result, TimeNs latency_ns) { statistics_.add_result(result, latency_ns); }
+  /// Returns the id of `submission`: the client's, the one that was generated for it, or a new one.
+  [[nodiscard]] std::string select_request_id(const SetpointSubmission& submission) const;
+  /// Call it when a client has given up a write. While that recurs, each write ends the much earlier ones that still
+  /// wait in the unit's queues, so that the rest are answered in time.
+  void start_shedding();
   /// Stores an attempt that another host has not answered, until this gateway's step has recorded its id.
   [[nodiscard]] Awaitable<void> store_lost_attempt(const SetpointSubmission& submission);
   [[nodiscard]] bool has_stored_attempt(const SetpointSubmission& submission) const {
@@ -222,6 +229,7 @@ class FrontEnd {
   /// When the last successful synchronisation started, and when the last failed one ended.
   WallTime synchronization_start_time_;
   WallTime synchronization_failure_time_;
+  WallTime shedding_end_time_;
   nlohmann::json run_;
 };
 

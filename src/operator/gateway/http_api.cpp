@@ -141,7 +141,8 @@ SetpointSubmission parse_submission(UnitId unit, const json& body, const HttpCal
                                 .arrival_time = call.arrival_time,
                                 .returns_request_id = true,
                                 .actor = call.actor,
-                                .is_overloaded = !call.connection.has_active_request};
+                                .is_overloaded = !call.connection.has_active_request,
+                                .generated_request_id = call.generated_request_id};
   for (const auto& [key, value] : body.items()) {
     if (key == "value_pu") {
       // JSON encoders write null for NaN and the infinities.
@@ -171,18 +172,7 @@ SetpointSubmission parse_submission(UnitId unit, const json& body, const HttpCal
 HttpResponse make_setpoint_response(const PlantConfig& plant, const SetpointSubmission& submission,
                                     const SetpointOutcome& outcome) {
   const ClientReply& reply = outcome.reply;
-  if (outcome.is_host_unavailable) {
-    // The client never learns a generated id, so only its own can take effect through another host.
-    const SetpointResult result = submission.request_id.empty() ? SetpointResult::kRefused : SetpointResult::kUnknown;
-    return make_json_response(
-        {{"result", get_name(result)},
-         {"reason", get_name(reply.reason)},
-         {"request_id", submission.request_id},
-         {"version", 0},
-         {"error",
-          "this host is not current with a majority of the hosts, so this attempt wrote nothing; use another host"}},
-        result == SetpointResult::kRefused ? HttpStatus::service_unavailable : HttpStatus::gateway_timeout);
-  }
+  if (outcome.is_host_unavailable) return make_unavailable_host_response(submission.request_id);
   json body{{"result", get_name(reply.result)},
             {"request_id", outcome.request_id},
             {"version", reply.version},
@@ -367,6 +357,19 @@ HttpResponse make_response(std::string body, std::string_view content_type, Http
   HttpResponse response(status, 11, std::move(body));
   response.set(http::field::content_type, content_type);
   return response;
+}
+
+HttpResponse make_unavailable_host_response(const std::string& request_id) {
+  // The client never learns a generated id, so only its own can take effect through another host.
+  const SetpointResult result = request_id.empty() ? SetpointResult::kRefused : SetpointResult::kUnknown;
+  return make_json_response(
+      {{"result", get_name(result)},
+       {"reason", get_name(ReplyReason::kTimeout)},
+       {"request_id", request_id},
+       {"version", 0},
+       {"error",
+        "this host is not current with a majority of the hosts, so this attempt wrote nothing; use another host"}},
+      result == SetpointResult::kRefused ? HttpStatus::service_unavailable : HttpStatus::gateway_timeout);
 }
 
 std::size_t parse_count(std::string_view key, std::string_view text) {

@@ -26,6 +26,8 @@ struct HttpError : std::runtime_error {
 
 [[nodiscard]] HttpResponse make_response(std::string body, std::string_view content_type,
                                          HttpStatus status = HttpStatus::ok);
+/// Answers a setpoint for which SetpointOutcome::is_host_unavailable. `request_id` is the client's, or empty.
+[[nodiscard]] HttpResponse make_unavailable_host_response(const std::string& request_id);
 /// Throws InputError unless the body is a JSON object.
 [[nodiscard]] nlohmann::json parse_body(const HttpRequest& request);
 /// `key` names the parameter in the InputError.
@@ -50,6 +52,8 @@ struct HttpCall {
   Actor actor;
   /// A handler sets it to send a body that is too large for memory.
   BodySource& body_source;
+  /// The id that a forwarding host has generated for a setpoint, or empty.
+  std::string generated_request_id;
 };
 
 /// Waits for the earlier requests of a kind that changes nothing. Throws if accept_connections() has closed the

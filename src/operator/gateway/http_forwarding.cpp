@@ -20,6 +20,8 @@ using Clock = std::chrono::steady_clock;
 
 /// Its value is the plant's token, the arrival time in the receiver's clock, and the client's address.
 constexpr const char* kOriginHeader = "Peerex-Origin";
+/// The id for a setpoint that has none. The forwarding host must disclose it if the executor does not answer.
+constexpr const char* kRequestIdHeader = "Peerex-Request-Id";
 constexpr std::chrono::milliseconds kConnectTimeout{100};
 /// The clients' network need not connect the hosts, so a failed connection is not tried for each request.
 constexpr std::chrono::seconds kReconnectInterval{5};
@@ -56,7 +58,8 @@ HttpRequest make_forwarded_request(const HttpCall& call, http::verb method, cons
   return request;
 }
 
-Awaitable<ForwardingResult> forward_call(const HttpCall& call, http::verb method, Clock::duration timeout) {
+Awaitable<ForwardingResult> forward_call(const HttpCall& call, http::verb method, Clock::duration timeout,
+                                         std::string_view generated_request_id = {}) {
   ForwardingResult result;
   FrontEnd& front_end = call.front_end;
   const ExecutorLink* const link = front_end.get_options().executor_link;
@@ -69,7 +72,8 @@ Awaitable<ForwardingResult> forward_call(const HttpCall& call, http::verb method
   if (endpoint.address().is_unspecified() || (link->gateway_mask >> index & 1) == 0 ||
       Clock::now() < next_connection_time)
     co_return result;
-  const HttpRequest request = make_forwarded_request(call, method, endpoint, link->clock_offset_ns);
+  HttpRequest request = make_forwarded_request(call, method, endpoint, link->clock_offset_ns);
+  if (!generated_request_id.empty()) request.set(kRequestIdHeader, generated_request_id);
   const std::shared_ptr<void> reservation = co_await reserve_outgoing_connection();
   if (link->epoch != epoch) co_return result;
 
@@ -107,14 +111,16 @@ Awaitable<std::optional<HttpResponse>> forward_setpoint(const HttpCall& call, co
   if (call.arrival_time < get_resume_time() || submission.declared_kind == AttemptKind::kAbandoned ||
       submission.is_overloaded || call.front_end.has_stored_attempt(submission))
     co_return std::nullopt;
-  ForwardingResult result = co_await forward_call(call, http::verb::post, kWriteTimeout);
+  const std::string request_id = call.front_end.select_request_id(submission);
+  const std::string generated_request_id = submission.request_id.empty() ? request_id : "";
+  ForwardingResult result = co_await forward_call(call, http::verb::post, kWriteTimeout, generated_request_id);
   if (!result.is_sent || result.response) co_return std::move(result.response);
   co_await call.front_end.store_lost_attempt(submission);
   co_await wait_until_supersedable(call.arrival_time);
   co_return make_json_response(
       {{"result", get_name(SetpointResult::kUnknown)},
        {"reason", get_name(ReplyReason::kTimeout)},
-       {"request_id", submission.request_id},
+       {"request_id", request_id},
        {"version", 0},
        {"error",
         "the executor has not answered, so the setpoint may or may not take effect; repeat the request with the same "
@@ -130,6 +136,7 @@ void read_forwarded_origin(HttpCall& call) {
   if (!(fields >> token >> arrival_ns) || !is_same_token(token, call.front_end.get_options().token))
     throw HttpError(HttpStatus::forbidden, fmt::format("only the plant's hosts may send {}", kOriginHeader));
   fields >> call.actor.client;
+  call.generated_request_id = call.request[kRequestIdHeader];
   call.arrival_time = std::min(call.arrival_time, WallTime(std::chrono::nanoseconds(arrival_ns)));
 }
 

@@ -12,7 +12,8 @@ namespace peerex {
 [[nodiscard]] Awaitable<std::optional<HttpResponse>> forward_setpoint(const HttpCall& call,
                                                                       const SetpointSubmission& submission);
 
-/// If another host has forwarded the call, gives it the client's address and the time of its arrival at that host.
+/// If another host has forwarded the call, gives it the client's address, the time of its arrival at that host, and any
+/// request id that was generated there.
 void read_forwarded_origin(HttpCall& call);
 
 }  // namespace peerex

@@ -1,6 +1,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -114,6 +115,11 @@ bool is_setpoint_write(const HttpRequest& request) {
   return request.method() == http::verb::post && request.target().ends_with("/setpoint");
 }
 
+bool has_client_given_up(ClientConnection& connection, WallTime arrival_time) {
+  pollfd socket{connection.stream.socket().native_handle(), POLLRDHUP, 0};
+  return std::chrono::steady_clock::now() > arrival_time + kMinClientTimeout && poll(&socket, 1, 0) > 0;
+}
+
 HttpResponse make_busy_response(const HttpRequest& request) {
   nlohmann::json body{{"error", fmt::format("the gateway is serving {} other requests; this one changed nothing",
                                             kMaxActiveRequestCount)},
@@ -182,11 +188,15 @@ Awaitable<HttpResponse> handle_request(FrontEnd& front_end, ClientConnection& co
     // Beyond the limit this only records the id, so that its retry cannot replace a newer setpoint.
     HttpResponse response =
         co_await dispatch_request(front_end, connection, request, arrival_time, headers, body_source);
+    if (is_setpoint_write(request) && has_client_given_up(connection, arrival_time)) front_end.start_shedding();
     co_return is_admitted ? std::move(response) : make_busy_response(request);
   } catch (const HttpError& error) {
     co_return make_error_response(error.status, error.what());
   } catch (const InputError& error) {
     co_return make_error_response(HttpStatus::bad_request, error.what());
+  } catch (const RefusedRequest& error) {
+    co_return make_json_response({{"error", error.what()}, {"result", get_name(SetpointResult::kRefused)}},
+                                 HttpStatus::service_unavailable);
   } catch (const UnconfirmedRequest& error) {
     co_return make_json_response({{"error", error.what()}, {"result", get_name(SetpointResult::kUnknown)}},
                                  HttpStatus::internal_server_error);

@@ -21,6 +21,7 @@ struct Submissions {
   std::size_t pending_count;
   asio::steady_timer timer;
   TimeNs latency_ns = 0;
+  bool is_host_unavailable = true;
 };
 
 Awaitable<void> submit_to_unit(FrontEnd& front_end, SetpointSubmission submission, json audit_report,
@@ -28,6 +29,7 @@ Awaitable<void> submit_to_unit(FrontEnd& front_end, SetpointSubmission submissio
   const SetpointOutcome outcome = co_await front_end.attempt_setpoint(submission, std::move(audit_report));
   all->replies[submission.unit] = outcome.reply;
   all->latency_ns = std::max(all->latency_ns, outcome.latency_ns);
+  all->is_host_unavailable &= outcome.is_host_unavailable;
   if (--all->pending_count == 0) all->timer.expires_at(WallTime::min());
 }
 
@@ -140,6 +142,7 @@ Awaitable<StationOutcome> attempt_station_setpoint(FrontEnd& front_end, Setpoint
   boost::system::error_code cancellation;
   co_await all->timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
   StationOutcome outcome = combine_replies(submission, std::move(all->replies));
+  outcome.is_host_unavailable = all->is_host_unavailable;
   co_await front_end.finish_station_attempt(submission, outcome.reply.result, all->latency_ns);
   co_return outcome;
 }
@@ -158,7 +161,8 @@ Awaitable<HttpResponse> submit_station_setpoint(FrontEnd& front_end, SetpointSub
   json report;
   if (!is_notice && !submission.is_overloaded) report = make_setpoint_report(model, submission);
   const StationOutcome outcome = co_await attempt_station_setpoint(front_end, submission, report);
-  if (!report.is_null()) {
+  if (outcome.is_host_unavailable && is_generated) co_return make_unavailable_host_response("");
+  if (!report.is_null() && !outcome.is_host_unavailable) {
     report["result"] = get_name(outcome.reply.result);
     report["reason"] = get_reason_name(outcome);
     co_await front_end.log_result(std::move(report));

@@ -9,6 +9,8 @@ struct StationOutcome {
   ClientReply reply;
   /// Some units have acknowledged the request, and another attempt can complete it.
   bool is_partial = false;
+  /// SetpointOutcome::is_host_unavailable of every unit.
+  bool is_host_unavailable = false;
   /// By UnitId.
   std::vector<ClientReply> unit_replies;
 };

@@ -78,6 +78,7 @@ nlohmann::json receive_simulator_reply(int connection) {
 nlohmann::json parse_simulator_reply(std::string_view packet) {
   if (packet.empty()) throw std::runtime_error("the simulator did not reply, so a change may or may not take effect");
   nlohmann::json reply = nlohmann::json::parse(packet);
+  if (reply.contains("is_refused")) throw RefusedRequest(reply["error"].get<std::string>());
   if (reply.contains("is_unavailable")) throw std::runtime_error(reply["error"].get<std::string>());
   if (reply.contains("error")) throw InputError("{}", reply["error"].get<std::string>());
   return reply;

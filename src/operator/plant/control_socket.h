@@ -52,6 +52,11 @@ inline constexpr std::chrono::seconds kMaxRequestAge{1};
 /// No client gives a write up sooner, so a write for the same unit that arrives this much later supersedes it.
 inline constexpr std::chrono::milliseconds kMinClientTimeout{250};
 
+/// The simulator or its host could not take a request, which has therefore changed nothing.
+struct RefusedRequest : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// After the reply to kEcho, each packet holds frames: this header, and then `size` bytes of payload.
 struct EchoFrameHeader {
   TimeNs time_ns = 0;
@@ -72,7 +77,7 @@ struct EchoFrameHeader {
     const PlantDirectory& directory, SimulatorCommand command, nlohmann::json arguments = {}, int flags = 0,
     const std::function<void(int)>& on_connect = [](int) {});
 /// Throws InputError if the simulator refused the request, and std::runtime_error if `packet` is empty or the simulator
-/// was unavailable.
+/// was unavailable; that is a RefusedRequest for format_refusal_reply().
 nlohmann::json parse_simulator_reply(std::string_view packet);
 /// Waits for the reply on a blocking connection, and parses it.
 nlohmann::json receive_simulator_reply(int connection);
@@ -98,6 +103,11 @@ bool send_control_packet(int connection, std::string_view packet);
 /// Returns the reply for a failure that is not the request's fault.
 [[nodiscard]] inline std::string format_unavailable_reply(std::string_view message) {
   return format_json({{"error", message}, {"is_unavailable", true}});
+}
+
+/// The same, if the request has certainly changed nothing.
+[[nodiscard]] inline std::string format_refusal_reply(std::string_view message) {
+  return format_json({{"error", message}, {"is_unavailable", true}, {"is_refused", true}});
 }
 
 /// Returns whether `command` injects or ends faults.

@@ -20,12 +20,14 @@ void AttemptTracker::add_attempt(const json& report, NodeId gateway, UnitId unit
   const auto [position, is_new] = numbers_.try_emplace(report.at("key"), attempt_count_);
   unread_parts_.push_back({position->second, derive_seed(0, request_id), gateway, unit});
   if (!is_new) return;
-  attempts_[attempt_count_++] = {position->first, format_json(report), report.contains("unit") ? 1 : unit_count_};
+  const bool is_for_station = !report.contains("unit");
+  attempts_[attempt_count_++] = {position->first, format_json(report), is_for_station ? unit_count_ : 1,
+                                 is_for_station};
   if (attempts_.size() > kMaxAttemptCount) remove_attempt(attempts_.begin()->first);
 }
 
 void AttemptTracker::add_request(NodeId gateway, const ClientRequest& request) {
-  if (request.kind == AttemptKind::kRead || request.kind == AttemptKind::kAbandoned) return;
+  if (request.kind == AttemptKind::kRead || is_notice(request.kind)) return;
   const std::scoped_lock lock(mutex_);
   // A crash of the gateway can have discarded an older attempt with the same id.
   const auto part = std::ranges::find_if(std::views::reverse(unread_parts_), [&](const Part& candidate) {
@@ -33,7 +35,7 @@ void AttemptTracker::add_request(NodeId gateway, const ClientRequest& request) {
            candidate.unit == request.unit;
   });
   if (part == unread_parts_.rend()) return;
-  read_parts_[request.attempt_id] = part->number;
+  read_parts_[request.attempt_id] = {part->number, {.value_pu = request.value_pu, .mode = request.mode}};
   unread_parts_.erase(std::prev(part.base()));
 }
 
@@ -43,9 +45,12 @@ void AttemptTracker::add_reply(const ClientReply& reply) {
   if (part.empty()) return;
   const bool is_acknowledged = reply.result == SetpointResult::kAcknowledged;
   if (!is_acknowledged && reply.reason != ReplyReason::kNotParticipating) return;
-  Attempt& attempt = attempts_.at(part.mapped());
+  auto& [number, setpoint] = part.mapped();
+  Attempt& attempt = attempts_.at(number);
+  setpoint.version = reply.version;
+  if (is_acknowledged && attempt.is_for_station) station_setpoints_.emplace_back(reply.unit, setpoint);
   if (is_acknowledged) attempt.version = std::max(attempt.version, reply.version);
-  if (--attempt.open_part_count == 0) acknowledged_numbers_.push_back(part.mapped());
+  if (--attempt.open_part_count == 0) acknowledged_numbers_.push_back(number);
 }
 
 std::vector<json> AttemptTracker::take_acknowledged_reports() {
@@ -66,6 +71,11 @@ std::vector<json> AttemptTracker::take_acknowledged_reports() {
   return reports;
 }
 
+std::vector<std::pair<UnitId, Setpoint>> AttemptTracker::take_station_setpoints() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(station_setpoints_, {});
+}
+
 bool AttemptTracker::finish_attempt(const json& report) {
   const std::scoped_lock lock(mutex_);
   const auto position = numbers_.find(report.at("key"));
@@ -79,7 +89,7 @@ void AttemptTracker::remove_attempt(std::uint64_t number) {
   numbers_.erase(attempts_.at(number).key);
   attempts_.erase(number);
   std::erase_if(unread_parts_, [&](const Part& part) { return part.number == number; });
-  std::erase_if(read_parts_, [&](const auto& part) { return part.second == number; });
+  std::erase_if(read_parts_, [&](const auto& part) { return part.second.number == number; });
   std::erase(acknowledged_numbers_, number);
 }
 

@@ -23,12 +23,14 @@ class AttemptTracker {
   /// Returns the reports, with their results, of the attempts that have been acknowledged since the last call, in the
   /// order of the attempts.
   [[nodiscard]] std::vector<nlohmann::json> take_acknowledged_reports();
+  /// Returns what the units have acknowledged of station requests since the last call.
+  [[nodiscard]] std::vector<std::pair<UnitId, Setpoint>> take_station_setpoints();
   /// Forgets the attempt of a gateway's `report`. Returns whether take_acknowledged_reports() has returned the same.
   bool finish_attempt(const nlohmann::json& report);
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(attempts_, numbers_, unread_parts_, read_parts_, acknowledged_numbers_, attempt_count_);
+    archive(attempts_, numbers_, unread_parts_, read_parts_, acknowledged_numbers_, station_setpoints_, attempt_count_);
   }
 
  private:
@@ -37,6 +39,7 @@ class AttemptTracker {
     std::string report;
     /// The units that have neither acknowledged it nor been skipped.
     int open_part_count = 0;
+    bool is_for_station = false;
     /// The highest that a unit has acknowledged.
     std::uint64_t version = 0;
   };
@@ -45,6 +48,11 @@ class AttemptTracker {
     std::uint64_t request_key = 0;
     NodeId gateway = kNoNode;
     UnitId unit = 0;
+  };
+  struct ReadPart {
+    std::uint64_t number = 0;
+    /// Without a version.
+    Setpoint setpoint;
   };
 
   void remove_attempt(std::uint64_t number);
@@ -56,9 +64,10 @@ class AttemptTracker {
   std::map<std::string, std::uint64_t> numbers_;
   /// Oldest first.
   std::vector<Part> unread_parts_;
-  /// By ClientRequest::attempt_id, the attempt's number.
-  std::map<std::uint64_t, std::uint64_t> read_parts_;
+  /// By ClientRequest::attempt_id.
+  std::map<std::uint64_t, ReadPart> read_parts_;
   std::vector<std::uint64_t> acknowledged_numbers_;
+  std::vector<std::pair<UnitId, Setpoint>> station_setpoints_;
   std::uint64_t attempt_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <nlohmann/json.hpp>
 
+#include "core/setpoint.h"
 #include "operator/plant/control_socket.h"
 
 namespace peerex {
@@ -24,6 +25,14 @@ std::optional<UnitId> find_written_unit(const json& request) {
   return request["unit"].get<UnitId>();
 }
 
+/// Returns the unit of `write`, and kNoUnit if it is in a station's mode.
+std::vector<UnitId> list_written_keys(const json& write) {
+  std::vector keys{find_written_unit(write).value()};
+  if (write.contains("mode") && write["mode"].is_number() && is_station_mode(write["mode"].get<ControlMode>()))
+    keys.push_back(kNoUnit);
+  return keys;
+}
+
 TimeNs get_time_ns(std::chrono::nanoseconds delay = {}) {
   return (std::chrono::steady_clock::now() + delay).time_since_epoch().count();
 }
@@ -38,23 +47,25 @@ RequestExpiry RequestExpiry::assume_recent_writes() {
 
 bool RequestExpiry::is_write(const json& request) { return find_written_unit(request) && find_expiry_ns(request); }
 
-void RequestExpiry::raise_newest_expiry(UnitId unit, TimeNs expiry_ns) {
-  newest_write_expiries_ns_[unit] = std::max(newest_write_expiries_ns_[unit], expiry_ns);
+void RequestExpiry::raise_newest_expiry(const json& write, TimeNs expiry_ns) {
+  for (const UnitId key : list_written_keys(write))
+    newest_write_expiries_ns_[key] = std::max(newest_write_expiries_ns_[key], expiry_ns);
 }
 
 void RequestExpiry::record_write(const json& request) {
-  if (is_write(request)) raise_newest_expiry(find_written_unit(request).value(), find_expiry_ns(request).value());
+  if (is_write(request)) raise_newest_expiry(request, find_expiry_ns(request).value());
 }
 
 void RequestExpiry::record_executed_write(const json& request) {
   if (is_write(request) && !request.value("is_expired", false))
-    raise_newest_expiry(find_written_unit(request).value(), get_time_ns(kMaxRequestAge));
+    raise_newest_expiry(request, get_time_ns(kMaxRequestAge));
 }
 
 bool RequestExpiry::is_superseded(const json& request) const {
   if (!is_write(request)) return false;
-  const TimeNs newest_ns =
-      std::max(newest_write_expiries_ns_.at(find_written_unit(request).value()), unknown_write_expiry_ns_);
+  TimeNs newest_ns = unknown_write_expiry_ns_;
+  for (const UnitId key : list_written_keys(request))
+    newest_ns = std::max(newest_ns, newest_write_expiries_ns_.at(key));
   return newest_ns - kMinClientTimeoutNs > find_expiry_ns(request).value();
 }
 

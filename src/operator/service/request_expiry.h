@@ -21,14 +21,16 @@ class RequestExpiry {
   void record_write(const nlohmann::json& request);
   /// Records a write whose "expiry_time" can be in another host's clock, as if it had arrived just now.
   void record_executed_write(const nlohmann::json& request);
-  /// Returns whether a much later write for the request's unit has arrived.
+  /// Returns whether a much later write has arrived for the request's unit, or for the station's target if the request
+  /// writes that too.
   [[nodiscard]] bool is_superseded(const nlohmann::json& request) const;
   /// Sets "is_expired" if the request's "expiry_time" has passed, or if it is superseded.
   void mark_request(nlohmann::json& request) const;
 
  private:
-  void raise_newest_expiry(UnitId unit, TimeNs expiry_ns);
+  void raise_newest_expiry(const nlohmann::json& write, TimeNs expiry_ns);
 
+  /// kNoUnit stands for the station's target.
   std::map<UnitId, TimeNs> newest_write_expiries_ns_;
   /// The same for the writes of unknown units.
   TimeNs unknown_write_expiry_ns_ = 0;

@@ -43,8 +43,14 @@ SimulatorService::SimulatorService(const Scenario& scenario, const ConnectionSou
                                                             : -kWarmUpCycleCount * from_us(plant_.timing.cycle_us)) {}
 
 void SimulatorService::observe_attempts(SimulationOptions& options) {
-  options.on_client_request = std::bind_front(&AttemptTracker::add_request, &attempts_);
-  options.on_client_reply = std::bind_front(&AttemptTracker::add_reply, &attempts_);
+  options.on_client_request = [this](NodeId gateway, const ClientRequest& request) {
+    attempts_.add_request(gateway, request);
+    pending_writes_.add_request(gateway, request);
+  };
+  options.on_client_reply = [this](const ClientReply& reply) {
+    attempts_.add_reply(reply);
+    pending_writes_.add_reply(reply);
+  };
   options.on_finish = [this, on_finish = options.on_finish](SimulationControl& control) {
     log_acknowledged_attempts();
     on_finish(control);
@@ -52,6 +58,7 @@ void SimulatorService::observe_attempts(SimulationOptions& options) {
 }
 
 void SimulatorService::log_acknowledged_attempts() {
+  for (const auto& [unit, setpoint] : attempts_.take_station_setpoints()) audit_.add_station_setpoint(unit, setpoint);
   for (json& report : attempts_.take_acknowledged_reports()) audit_.add_report(std::move(report));
 }
 
@@ -122,7 +129,9 @@ void SimulatorService::execute_request(SimulationControl& control, const json& r
     const std::string reply = handle_request(control, request, socket);
     if (!reply.empty()) send_control_packet(descriptor, reply);
   } catch (const RequestExpired& error) {
-    send_control_packet(descriptor, format_unavailable_reply(error.what()));
+    send_control_packet(descriptor, format_refusal_reply(error.what()));
+  } catch (const RefusedRequest& error) {
+    send_control_packet(descriptor, format_refusal_reply(error.what()));
   } catch (const InputError& error) {
     send_error(descriptor, error.what());
   } catch (const json::exception& error) {
@@ -189,6 +198,8 @@ std::string SimulatorService::handle_request(SimulationControl& control, const j
 void SimulatorService::apply_audited_change(const json& request, json report,
                                             const std::function<void(json&)>& apply_change) {
   report.update(request.at("audit"));
+  if (!audit_.has_room(report))
+    throw RefusedRequest("the audit log's buffer is full, so nothing was changed: " + audit_.get_error());
   try {
     if (request.value("is_expired", false)) throw RequestExpired();
     if (audit_.is_revoked(report)) throw InputError("the token has been revoked; nothing was changed");
@@ -203,6 +214,7 @@ void SimulatorService::apply_audited_change(const json& request, json report,
 json SimulatorService::inject_setpoint(SimulationControl& control, const json& request) {
   bool is_expired = request.value("is_expired", false);
   if (const auto report = request.find("audit"); report != request.end()) {
+    if (!audit_.has_room(*report)) return {{"is_expired", true}, {"is_log_full", true}};
     is_expired |= audit_.is_revoked(*report);
     audit_.add_report(*report);
     json attempt = *report;
@@ -212,14 +224,20 @@ json SimulatorService::inject_setpoint(SimulationControl& control, const json& r
       attempts_.add_attempt(attempt, request.at("gateway"), request.at("unit"), request.at("request_id"));
   }
   if (!is_expired) {
-    control.inject_event({.type = EventType::kSetpoint,
-                          .target = request.at("unit"),
-                          .value_pu = request.at("value_pu"),
-                          .control_mode = request.at("mode"),
-                          .retry_policy = request.at("retry_policy"),
-                          .is_read = request.at("is_read"),
-                          .gateway = request.at("gateway"),
-                          .request_id = request.at("request_id")});
+    const Event event{.type = EventType::kSetpoint,
+                      .target = request.at("unit"),
+                      .value_pu = request.at("value_pu"),
+                      .control_mode = request.at("mode"),
+                      .retry_policy = request.at("retry_policy"),
+                      .is_read = request.at("is_read"),
+                      .gateway = request.at("gateway"),
+                      .request_id = request.at("request_id")};
+    if (RequestExpiry::is_write(request)) {
+      const WriteArrival arrival{request.value("epoch", std::uint64_t{0}), request["expiry_time"]};
+      for (Event& notice : pending_writes_.add_write(event, arrival, request.value("sheds_queue", false)))
+        control.inject_event(std::move(notice));
+    }
+    control.inject_event(event);
   }
   return {{"is_expired", is_expired}, {"execution_time", Clock::now().time_since_epoch().count()}};
 }
@@ -271,7 +289,7 @@ void SimulatorService::restore_snapshot(json request, FileDescriptor& socket) {
 
 void SimulatorService::add_audit_report(const json& request, FileDescriptor& socket) {
   if (!request.contains("acknowledgements")) {
-    if (!attempts_.finish_attempt(request.at("audit"))) audit_.add_report(request["audit"]);
+    audit_.add_gateway_result(request.at("audit"), attempts_.finish_attempt(request.at("audit")));
     return audit_.send_reply(std::move(socket), "{}");
   }
   apply_audited_change(request, json::object(), [&](json& report) {

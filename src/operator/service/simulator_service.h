@@ -8,6 +8,7 @@
 #include "operator/service/echo_server.h"
 #include "operator/service/fault_schedule.h"
 #include "operator/service/network_sampler.h"
+#include "operator/service/pending_writes.h"
 #include "operator/service/plant_trends.h"
 #include "operator/service/request_expiry.h"
 #include "operator/service/trigger_journal.h"
@@ -51,7 +52,7 @@ class SimulatorService {
   /// The connections are no part of the state.
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(attempts_, faults_, trigger_requests_, trends_, samplers_, telemetry_time_ns_);
+    archive(attempts_, pending_writes_, faults_, trigger_requests_, trends_, samplers_, telemetry_time_ns_);
     for (const TriggerRequest& request : trigger_requests_) {
       for (const UnitId unit : request.units)
         archive.require(unit < plant_.layout.unit_count, "a trigger's unit is out of range");
@@ -108,6 +109,7 @@ class SimulatorService {
   TriggerJournal& triggers_;
   AuditService& audit_;
   AttemptTracker attempts_{plant_.layout.unit_count};
+  PendingWrites pending_writes_{plant_.layout.unit_count};
   std::vector<TriggerRequest> trigger_requests_;
   FaultSchedule faults_;
   bool is_stop_requested_ = false;

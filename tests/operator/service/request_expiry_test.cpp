@@ -5,6 +5,8 @@
 #include <chrono>
 #include <nlohmann/json.hpp>
 
+#include "core/setpoint.h"
+
 namespace peerex {
 namespace {
 
@@ -27,6 +29,15 @@ TEST(RequestExpiry, ExpiresALateWriteAndOneThatAMuchLaterWriteOfItsUnitFollows) 
     results.push_back(request.at("is_expired"));
   }
   EXPECT_EQ(results, (std::vector{true, false, false, true}));
+}
+
+TEST(RequestExpiry, WriteOfTheTargetSupersedesThoseThroughOtherUnits) {
+  std::vector requests{make_write(0, 0), make_write(1, 0), make_write(2, 3600 * kSecond)};
+  requests[0]["mode"] = requests[2]["mode"] = ControlMode::kBusVoltage;
+  RequestExpiry expiry;
+  for (const json& request : requests) expiry.record_write(request);
+  EXPECT_TRUE(expiry.is_superseded(requests[0]));
+  EXPECT_FALSE(expiry.is_superseded(requests[1]));
 }
 
 TEST(RequestExpiry, LeavesAMalformedRequestUnchanged) {
