@@ -57,10 +57,11 @@ void Link::receive_function(std::uint8_t function) {
   switch (function) {
     case kStartActivation:
       state_ = State::kStarted;
+      was_started_ = true;
       return append_frame(kStartConfirmation, 0);
     case kStopActivation:
       state_ = State::kStopping;
-      return queue_.clear();
+      return;
     case kTestActivation:
       return append_frame(kTestConfirmation, 0);
     case kTestConfirmation:
@@ -78,7 +79,7 @@ void Link::receive_acknowledgement(std::uint16_t sequence) {
 }
 
 void Link::queue_asdu(Bytes asdu) {
-  if (is_started()) queue_.push_back(std::move(asdu));
+  if (was_started_) queue_.push_back(std::move(asdu));
 }
 
 Bytes Link::take_output(Time now) {
@@ -86,7 +87,7 @@ Bytes Link::take_output(Time now) {
       (test_time_ && now > *test_time_ + kAcknowledgementTimeout)) {
     throw ProtocolError(fmt::format("no acknowledgement within {} s", kAcknowledgementTimeout.count()));
   }
-  for (; !queue_.empty() && send_times_.size() < kMaxUnacknowledgedCount; queue_.pop_front()) {
+  for (; is_started() && !queue_.empty() && send_times_.size() < kMaxUnacknowledgedCount; queue_.pop_front()) {
     append_frame(send_sequence_, receive_sequence_, queue_.front());
     send_sequence_ += 2;
     send_times_.push_back(now);

@@ -42,7 +42,7 @@ class Link {
 
   /// `body` is a frame without its header. Returns its ASDU, if it has one. Throws ProtocolError.
   [[nodiscard]] std::optional<BytesView> receive_frame(BytesView body, Time now);
-  /// Discards `asdu` unless the client has started the data transfer.
+  /// Discards `asdu` before the first start of the data transfer. After a stop, it waits for the next start.
   void queue_asdu(Bytes asdu);
   /// Returns the frames to send now. Call it after each other call, and periodically. Throws ProtocolError after
   /// kAcknowledgementTimeout, and beyond kMaxQueuedCount.
@@ -57,6 +57,7 @@ class Link {
   void append_frame(std::uint16_t first_field, std::uint16_t second_field, BytesView asdu = {});
 
   State state_ = State::kStopped;
+  bool was_started_ = false;
   /// As on the wire: twice the number of frames, modulo 2^16.
   std::uint16_t send_sequence_ = 0;
   std::uint16_t receive_sequence_ = 0;

@@ -58,6 +58,20 @@ TEST_F(LinkTest, ConfirmsAStopOnlyOnceAllIsAcknowledged) {
   EXPECT_THROW(exchange_frames({0, 0, 4, 0, 7}), ProtocolError);
 }
 
+TEST_F(LinkTest, SendsAfterAStartWhatWasQueuedBeforeAndDuringTheStop) {
+  std::ignore = send_asdus(Link::kMaxUnacknowledgedCount + 2);
+  EXPECT_THAT(exchange_frames({0x13, 0, 0, 0}), IsEmpty());
+  EXPECT_THAT(acknowledge_frames(Link::kMaxUnacknowledgedCount), ElementsAre(0x68, 4, 0x23, 0, 0, 0));
+  EXPECT_THAT(send_asdus(3), IsEmpty());
+  EXPECT_EQ(exchange_frames({0x07, 0, 0, 0}).size(), 6 + 5 * kFrameSize);
+}
+
+TEST_F(LinkTest, EndsIfTheQueueOverflowsDuringAStop) {
+  std::ignore = exchange_frames({0x13, 0, 0, 0});
+  EXPECT_THAT(send_asdus(Link::kMaxQueuedCount), IsEmpty());
+  EXPECT_THROW(send_asdus(1), ProtocolError);
+}
+
 TEST_F(LinkTest, TestsAnIdleClientAndEndsWithoutItsConfirmation) {
   EXPECT_THAT(link_.take_output(now_ += seconds(19)), IsEmpty());
   EXPECT_THAT(link_.take_output(now_ += seconds(2)), ElementsAre(0x68, 4, 0x43, 0, 0, 0));

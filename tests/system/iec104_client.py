@@ -42,6 +42,15 @@ class Client:
         while not isinstance(frame := self.read_frame(), iec104.IEC104_I_Message):
             if getattr(frame, "testfr_act", 0):
                 self.socket.sendall(bytes(iec104.IEC104_U_Message(testfr_con=1)))
+        return self.acknowledge_asdu(frame)
+
+    def wait_for_function(self, name: str) -> None:
+        """Reads until a frame without an ASDU has the flag `name`."""
+        while not getattr(frame := self.read_frame(), name, 0):
+            if isinstance(frame, iec104.IEC104_I_Message):
+                self.acknowledge_asdu(frame)
+
+    def acknowledge_asdu(self, frame: Any) -> Any:
         assert frame.tx_seq_num == self.receive_count
         self.receive_count = (self.receive_count + 1) % SEQUENCE_MODULUS
         self.socket.sendall(bytes(iec104.IEC104_S_Message(rx_seq_num=self.receive_count)))

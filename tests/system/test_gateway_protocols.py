@@ -148,7 +148,7 @@ def test_invalid_modbus_requests_are_refused(unchanged_plant):
         assert client.write_register(0, encode_float(1)[0], slave=1).exception_code == 2
         for address, registers in [(0, [0x3F80]), (1, [0]), (1, [0x3F80, 0]), (0, [0x3F80, 0] * 2), (10, [0, 0])]:
             assert client.write_registers(address, registers, slave=1).exception_code == 2
-        assert client.read_input_registers(36, count=2, slave=1).exception_code == 2
+        assert client.read_input_registers(37, count=2, slave=1).exception_code == 2
         assert client.read_coils(0, count=1, slave=1).exception_code == 1
         assert client.read_input_registers(0, count=2, slave=3).exception_code == 10
         assert client.read_holding_registers(0, count=2, slave=2).registers == encode_float(1)

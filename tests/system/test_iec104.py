@@ -3,6 +3,7 @@
 import signal
 import subprocess
 from contextlib import contextmanager
+from urllib.request import urlopen
 
 import pytest
 from scapy.contrib.scada import iec104
@@ -170,6 +171,54 @@ def test_alarm_that_is_shorter_than_a_scan_has_the_times_of_the_log(plant):
         client.wait_for_point(address, lambda point: point.spi_value)
     plant.inject_fault("isolate", "gateway1")
     client.wait_for_point(2001, lambda point: point.nt)
+
+
+def list_spontaneous_values(client, address):
+    client.interrogate_station()
+    return [point.spi_value for point in client.spontaneous_points if point.information_object_address == address]
+
+
+def test_each_occurrence_of_a_chattering_alarm_is_sent_once():
+    with start_served_plant("--speed", 5) as plant:
+        client = Client(plant.iec104_port)
+        client.interrogate_station()
+        start_ms = plant.inject_fault("pause", "u01.c1", "duration_ms=30", "repeat_count=20", "repeat_interval_ms=70")
+        plant.wait_for_time(start_ms + 2000)
+        client.interrogate_station()
+        times_ms = [get_unix_ms(point) for point in client.spontaneous_points
+                    if point.information_object_address == NODE_DEAD and point.spi_value]
+        rows = plant.fetch_json("alarms?search=node_dead")["log"]
+        assert times_ms == pytest.approx(sorted(row["unix_ms"] for row in rows if row["active"]), abs=1)
+        assert len(times_ms) == 20
+
+
+def test_changes_during_a_stopped_transfer_follow_its_start(plant):
+    client = Client(plant.iec104_port)
+    client.interrogate_station()
+    client.socket.sendall(bytes(iec104.IEC104_U_Message(stopdt_act=1)))
+    client.wait_for_function("stopdt_con")
+    observer = Client(plant.iec104_port)
+    observer.interrogate_station()
+    plant.wait_for_time(plant.inject_fault("pause", "u01.c1", "duration_ms=30") + 200)
+    assert list_spontaneous_values(observer, NODE_DEAD)[-2:] == [1, 0]
+    client.socket.sendall(bytes(iec104.IEC104_U_Message(startdt_act=1)))
+    client.wait_for_function("startdt_con")
+    assert list_spontaneous_values(client, NODE_DEAD)[-2:] == [1, 0]
+
+
+def test_alarms_and_counts_of_a_unit_are_stale_while_its_bridges_are_not_heard(plant):
+    bridges = [f"u01.b{number}" for number in range(1, 9)]
+    status, reply = plant.send_request("faults", {"type": "isolate", "target": "gateway1", "from": bridges})
+    assert status == 200, reply
+    wait_until(lambda: plant.fetch_json("units/u01")["firing_bridge_count"] == 0, TIMEOUT_S)
+    client = Client(plant.iec104_port)
+    points = wait_until(lambda: not (points := client.interrogate_station())[VOLTAGE].nt and points, TIMEOUT_S)
+    assert [points[address].nt for address in (BRIDGE_HOLDING, 1012, BRIDGE_HOLDING + 1000, 2012)] == [1, 1, 0, 0]
+    with plant.connect_modbus() as modbus:
+        tables = [modbus.read_input_registers(0, count=38, slave=unit).registers for unit in (1, 2)]
+    assert [(table[21], table[37]) for table in tables] == [(1, 1), (0, 1)]
+    with urlopen(plant.get_url("/metrics"), timeout=TIMEOUT_S) as metrics:
+        assert b"\npeerex_alarms_stale 1" in metrics.read()
 
 
 def test_client_continues_on_the_other_gateway_after_a_crash_in_a_write(plant):

@@ -179,8 +179,9 @@ PlantView PlantMonitor::get_plant_view() const {
   for (std::size_t node = 0; node < view.nodes.size(); ++node) {
     view.nodes[node].alarms = alarms_.get_alarms(node).active_events;
     if (node == node_) continue;
-    view.is_interrupted |= is_status_awaited(node) || is_fetching_alarms(view, node) ||
-                           (!view.nodes[node].is_silent() && !alarms_.has_caught_up_log(node));
+    view.nodes[node].is_catching_up = is_status_awaited(node) || is_fetching_alarms(view, node);
+    view.is_interrupted |=
+        view.nodes[node].is_catching_up || (!view.nodes[node].is_silent() && !alarms_.has_caught_up_log(node));
     view.lacks_peer_log |= layout_.get_role(node) == NodeRole::kGateway && !alarms_.has_caught_up_log(node);
   }
   for (std::size_t unit = 0; unit < view.units.size(); ++unit) {

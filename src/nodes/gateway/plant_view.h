@@ -25,6 +25,8 @@ struct NodeView {
   std::int64_t delay_cycles = 0;
   /// The events that raised this node's active alarms.
   std::vector<AlarmEvent> alarms;
+  /// The gateway awaits the node's first status after an interruption, or changes of `alarms` that it has missed.
+  bool is_catching_up = false;
 
   [[nodiscard]] bool is_silent() const { return !age_cycles || *age_cycles - delay_cycles > kStaleStatusCycles; }
   /// The node is silent, or its statuses arrive late.

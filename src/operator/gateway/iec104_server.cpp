@@ -48,37 +48,42 @@ struct Session {
 
 using Sessions = std::vector<std::shared_ptr<Session>>;
 
+struct Server {
+  Sessions sessions;
+  /// One table serves all clients, so that no number of them adds work to the plant. Each new session ensures it.
+  std::optional<PointTable> table;
+};
+
 void answer_interrogation(Session& session, std::span<const iec104::Point> points) {
   const Command command = *std::exchange(session.interrogation, std::nullopt);
   session.send_asdus(encode_points(points, Cause::kInterrogated, command.originator));
   session.send_asdu(encode_confirmation(command, Cause::kActivationTermination));
 }
 
-/// One table serves all clients, so that no number of them adds work to the plant.
-Awaitable<void> scan_points(FrontEnd& front_end, std::shared_ptr<Sessions> sessions) {
-  PointTable table;
+Awaitable<void> scan_points(FrontEnd& front_end, std::shared_ptr<Server> server) {
+  auto& [sessions, table] = *server;
   while (true) {
     co_await sleep_for(kScanInterval);
-    if (sessions->empty()) {
-      table = {};
+    if (sessions.empty()) {
+      table.reset();
       continue;
     }
     // The reply must be no older than the interrogation.
     Sessions interrogators;
-    std::ranges::copy_if(*sessions, std::back_inserter(interrogators),
+    std::ranges::copy_if(sessions, std::back_inserter(interrogators),
                          [](const auto& session) { return session->interrogation.has_value(); });
     const bool is_current = co_await front_end.synchronize_view();
-    const auto changes = encode_points(table.update_points(front_end.get_model(), is_current), Cause::kSpontaneous);
-    for (const auto& session : *sessions) session->send_asdus(changes);
-    for (const auto& session : interrogators) answer_interrogation(*session, table.get_points());
+    const auto changes = encode_points(table->update_points(is_current), Cause::kSpontaneous);
+    for (const auto& session : sessions) session->send_asdus(changes);
+    for (const auto& session : interrogators) answer_interrogation(*session, table->interrogate_points());
   }
 }
 
 /// A scan can wait for a failover, which must not delay the timeouts.
-Awaitable<void> check_timeouts(std::shared_ptr<Sessions> sessions) {
+Awaitable<void> check_timeouts(std::shared_ptr<Server> server) {
   while (true) {
     co_await sleep_for(kTimerInterval);
-    for (const auto& session : *sessions) session->send_asdus();
+    for (const auto& session : server->sessions) session->send_asdus();
   }
 }
 
@@ -100,12 +105,13 @@ std::optional<Cause> check_header(const Command& command) {
   return std::nullopt;
 }
 
-void handle_command(FrontEnd& front_end, const std::shared_ptr<Session>& session, const Command& command) {
+void handle_command(FrontEnd& front_end, const std::shared_ptr<Session>& session, const Command& command,
+                    WallTime arrival_time) {
   if (const std::optional<Cause> cause = check_header(command)) {
     session->send_asdu(encode_refusal(command, *cause));
   } else if (command.is_setpoint()) {
     const SetpointSubmission submission{
-        .arrival_time = session->connection->arrival_clock.get_arrival_time(0),
+        .arrival_time = arrival_time,
         .actor = make_client_actor(session->connection->stream.socket().native_handle(), "iec104")};
     front_end.spawn_task(answer_setpoint(session, command, submission));
   } else if (command.qualifier != iec104::kStationInterrogation || session->interrogation) {
@@ -116,8 +122,9 @@ void handle_command(FrontEnd& front_end, const std::shared_ptr<Session>& session
   }
 }
 
-Awaitable<bool> serve_session(FrontEnd& front_end, ClientConnection& connection, std::shared_ptr<Sessions> sessions) {
-  const auto session = sessions->emplace_back(std::make_shared<Session>(front_end, connection));
+Awaitable<bool> serve_session(FrontEnd& front_end, ClientConnection& connection, std::shared_ptr<Server> server) {
+  if (!server->table) server->table.emplace(front_end.get_model());
+  const auto session = server->sessions.emplace_back(std::make_shared<Session>(front_end, connection));
   try {
     connection.stream.socket().non_blocking(true);
     for (Bytes frame; session->connection != nullptr; session->send_asdus()) {
@@ -125,26 +132,29 @@ Awaitable<bool> serve_session(FrontEnd& front_end, ClientConnection& connection,
       co_await asio::async_read(connection.stream, asio::buffer(frame), asio::use_awaitable);
       frame.resize(iec104::parse_body_size(frame));
       co_await asio::async_read(connection.stream, asio::buffer(frame), asio::use_awaitable);
+      // This also releases the clock's samples, so every frame needs it.
+      const WallTime arrival_time = connection.arrival_clock.get_arrival_time(0);
       const auto asdu = session->link.receive_frame(frame, std::chrono::steady_clock::now());
-      if (asdu && session->connection != nullptr) handle_command(front_end, session, iec104::parse_command(*asdu));
+      if (asdu && session->connection != nullptr)
+        handle_command(front_end, session, iec104::parse_command(*asdu), arrival_time);
     }
   } catch (const std::runtime_error&) {
     // The standard's response to every error is to close the connection.
     session->connection = nullptr;
   }
-  std::erase(*sessions, session);
+  std::erase(server->sessions, session);
   co_return false;
 }
 
 }  // namespace
 
 void start_iec104_server(FrontEnd& front_end, int port) {
-  const auto sessions = std::make_shared<Sessions>();
-  front_end.spawn_task(scan_points(front_end, sessions));
-  front_end.spawn_task(check_timeouts(sessions));
+  const auto server = std::make_shared<Server>();
+  front_end.spawn_task(scan_points(front_end, server));
+  front_end.spawn_task(check_timeouts(server));
   front_end.spawn_task(accept_connections(
-      front_end, port, [sessions](FrontEnd& owner, ClientConnection& connection, std::string& /*receive_buffer*/) {
-        return serve_session(owner, connection, sessions);
+      front_end, port, [server](FrontEnd& owner, ClientConnection& connection, std::string& /*receive_buffer*/) {
+        return serve_session(owner, connection, server);
       }));
 }
 

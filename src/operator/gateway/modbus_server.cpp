@@ -58,7 +58,7 @@ struct RegisterTable {
   void append_float(double value) { append_integer(std::bit_cast<std::uint32_t>(static_cast<float>(value))); }
 };
 
-void append_input_registers(const UnitSummary& unit, std::uint32_t plant_alarm_mask, RegisterTable& table) {
+void append_input_registers(const UnitSummary& unit, const PlantModel& model, RegisterTable& table) {
   const ControllerStatus status = unit.status.value_or(ControllerStatus{});
   const Sample& sample = status.measurement;
   const Regulation& regulation = unit.regulation;
@@ -69,15 +69,16 @@ void append_input_registers(const UnitSummary& unit, std::uint32_t plant_alarm_m
                  sample.field_current_pu, sample.field_voltage_pu, sample.speed_deviation_pu, status.command});
   table.append_integer(status.setpoint.version);
   for (const int value : std::initializer_list<int>{
-           get_mode_code(regulation), unit.is_stale, unit.driving_controller_count, unit.valid_sensor_count,
+           get_mode_code(regulation), unit.is_incomplete, unit.driving_controller_count, unit.valid_sensor_count,
            unit.firing_bridge_count, unit.alarm_count, status.limiter_mask,
            Measurement{.breaker_closed = sample.breaker_closed}.is_breaker_closed()}) {
     table.registers.push_back(value);
   }
   append_values({regulation.measured, compute_power_factor(sample)});
   table.append_integer(unit.alarm_mask);
-  table.append_integer(plant_alarm_mask);
+  table.append_integer(model.get_alarm_mask());
   table.registers.push_back(get_mode_code(status.setpoint.mode));
+  table.registers.push_back(model.are_alarms_stale() ? 1 : 0);
 }
 
 void append_holding_registers(const UnitSummary& unit, RegisterTable& table) {
@@ -92,7 +93,7 @@ ModbusResult read_registers(const PlantModel& model, UnitId unit, Frame frame) {
   if (count < 1 || count > MODBUS_MAX_READ_REGISTERS) return tl::unexpected(MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE);
   RegisterTable table{.is_swapped = get_table_address(frame) != 0};
   if (frame[kFunctionOffset] == MODBUS_FC_READ_INPUT_REGISTERS) {
-    append_input_registers(model.summarize_unit(unit), model.get_alarm_mask(), table);
+    append_input_registers(model.summarize_unit(unit), model, table);
   } else {
     append_holding_registers(model.summarize_unit(unit), table);
   }

@@ -98,6 +98,8 @@ std::string format_prometheus_metrics(const json& status, const json& network, c
   metrics.add_gauge("plant_time_seconds", "Plant time of this run", status["plant_ms"].get<double>() / 1e3);
   metrics.add_gauge("speed_ratio", "Plant seconds per wall second", status["speed"]);
   metrics.add_gauge("active_alarms", "Active alarms in the plant", status["alarm_count"]);
+  metrics.add_gauge("alarms_stale", "1 if active alarms or the counts of nodes can be incomplete",
+                    status["alarms_stale"]);
   for (const auto& [alarm, count] : status["alarm_counts"].items())
     metrics.add_gauge("alarm_conditions", "Active alarms of one type", count, {{"alarm", alarm}});
   for (const json& node : status["station_nodes"])

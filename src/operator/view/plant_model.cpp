@@ -105,6 +105,19 @@ bool PlantModel::are_alarms_stale() const {
   return false;
 }
 
+std::uint32_t PlantModel::find_stale_service_alarms() const {
+  std::uint32_t mask = 0;
+  for (const NodeRole role : {NodeRole::kGateway, NodeRole::kArchive}) {
+    for (int index = 0; index < plant_.layout.get_role_count(role); ++index) {
+      if (!can_lack_alarms(plant_.layout.get_node(role, kNoUnit, index))) continue;
+      mask |=
+          get_alarm_bit(Alarm::kNodeDead) | get_alarm_bit(Alarm::kPathDown) | get_alarm_bit(Alarm::kIncompatibleQos);
+      if (role == NodeRole::kArchive) mask |= get_alarm_bit(Alarm::kRecordLost);
+    }
+  }
+  return mask;
+}
+
 bool PlantModel::can_miss_trip(const UnitView& unit) const {
   const auto is_outdated = [this](const auto& sensor) { return view_.nodes[sensor.node].is_outdated(); };
   if (!std::ranges::all_of(unit.sensors, is_outdated)) return false;
@@ -141,6 +154,11 @@ UnitSummary PlantModel::summarize_unit(UnitId unit) const {
       .firing_bridge_count = count_nodes(view.bridges, is_firing),
       .alarm_count = unit_alarms_[unit].count,
       .alarm_mask = unit_alarms_[unit].mask};
+  const auto has_unheard_node = [this](const auto& nodes) {
+    return std::ranges::any_of(nodes, [this](const auto& node) { return can_lack_alarms(node.node); });
+  };
+  summary.is_incomplete = summary.is_stale || has_unheard_node(view.controllers) || has_unheard_node(view.sensors) ||
+                          has_unheard_node(view.bridges);
   const Setpoint& acknowledged = acknowledgements_[unit].setpoint;
   if (summary.status && summary.status->setpoint.version < acknowledged.version)
     summary.status->setpoint = acknowledged;

@@ -38,6 +38,8 @@ struct UnitSummary {
   /// Of the unit and its nodes. Bit n of the mask stands for the Alarm with value n.
   int alarm_count = 0;
   std::uint32_t alarm_mask = 0;
+  /// The counts and the mask can lack a node of the unit that runs. True also if `is_stale` is.
+  bool is_incomplete = true;
 };
 
 /// What a gateway's front end shows of the plant. Times are by the gateway's clock.
@@ -69,6 +71,12 @@ class PlantModel {
   [[nodiscard]] bool is_view_stale() const;
   /// A status is also stale if its node has been declared dead since.
   [[nodiscard]] bool is_node_stale(NodeId node) const;
+  /// Returns whether `observer` can have an active alarm that get_alarms() lacks, even if the view is not stale.
+  [[nodiscard]] bool can_lack_alarms(NodeId observer) const {
+    return view_.nodes[observer].is_catching_up || is_node_hidden(observer);
+  }
+  /// Returns the bits of UnitSummary::alarm_mask that can be missing because a gateway or archive is not heard.
+  [[nodiscard]] std::uint32_t find_stale_service_alarms() const;
   /// Returns whether a node can have an active alarm that get_alarms() lacks.
   [[nodiscard]] bool are_alarms_stale() const;
   /// Returns whether a node or the other gateway can have an entry that get_alarm_log() lacks.

@@ -14,68 +14,58 @@ constexpr std::size_t kAlarmCount = get_enum_names(Alarm{}).size();
 /// Above the sensors' noise, and half of the tolerance of joint control.
 constexpr float kDeadbandPu = 0.001F;
 
-/// When an alarm's point has changed, by the entries that the log has gained.
-struct AlarmTimes {
-  std::optional<std::int64_t> first_raise_ms;
-  std::optional<std::int64_t> last_clear_ms;
-};
+/// Of a unit's points, from this one on the values count its nodes.
+constexpr std::uint32_t kFirstNodeCountOffset = 10;
 
 std::uint32_t get_base_address(UnitId unit) { return unit == kNoUnit ? 0 : (unit + 1) * kAddressesPerUnit; }
 
-std::vector<Point> list_points(const PlantModel& model, bool is_current, std::int64_t unix_ms) {
+std::uint32_t get_alarm_address(const AlarmSignal& signal) {
+  return get_base_address(signal.first) + kFirstAlarmOffset + static_cast<std::uint32_t>(signal.second);
+}
+
+std::int64_t get_time_tag_ms(const PlantModel& model, TimeNs time_ns) {
+  return std::llround(get_unix_ms(model.get_plant(), model.get_plant().timing.first_cycle, time_ns));
+}
+
+/// Returns the measurements, and then the alarms with their quality, all of them off.
+std::vector<Point> list_points(const PlantModel& model, bool is_current) {
+  const std::int64_t unix_ms = get_time_tag_ms(model, model.get_view_time_ns());
   std::vector<Point> measurements;
   std::vector<Point> alarms;
-  const auto add_points = [&](UnitId unit, bool is_stale, std::initializer_list<float> values, std::uint32_t mask,
-                              bool are_alarms_stale) {
-    std::uint32_t address = get_base_address(unit) + kFirstMeasurementOffset;
-    for (const float value : values) measurements.push_back({address++, value, is_stale || !is_current, unix_ms});
+  const auto add_points = [&](UnitId unit, std::initializer_list<float> values, bool is_stale, bool is_incomplete,
+                              std::uint32_t stale_alarm_mask) {
+    for (std::uint32_t offset = kFirstMeasurementOffset; const float value : values) {
+      const bool is_value_stale = offset < kFirstNodeCountOffset ? is_stale : is_incomplete;
+      measurements.push_back({get_base_address(unit) + offset++, value, is_value_stale || !is_current, unix_ms});
+    }
     for (std::uint32_t alarm = 0; alarm < kAlarmCount; ++alarm) {
-      alarms.push_back({get_base_address(unit) + kFirstAlarmOffset + alarm, (mask >> alarm & 1) != 0,
-                        are_alarms_stale || !is_current, unix_ms});
+      alarms.push_back({get_alarm_address({unit, static_cast<Alarm>(alarm)}), false,
+                        is_incomplete || (stale_alarm_mask >> alarm & 1) != 0 || !is_current, unix_ms});
     }
   };
   const StationSummary station = summarize_station(model);
-  add_points(kNoUnit, model.is_view_stale(),
+  add_points(kNoUnit,
              {station.bus_voltage_pu, static_cast<float>(station.target_pu), station.reactive_power_pu,
               static_cast<float>(station.mode)},
-             model.get_alarm_mask(), model.are_alarms_stale());
+             model.is_view_stale(), model.are_alarms_stale(), 0);
   // The measurements come from the current units alone, but any unit can have changed the target and the mode.
   for (const std::size_t index : {1, 3}) measurements[index].is_stale |= station.is_stale;
+  const std::uint32_t stale_service_alarms = model.find_stale_service_alarms();
   for (const UnitId unit : get_unit_ids(model.get_plant().layout)) {
     const UnitSummary summary = model.summarize_unit(unit);
     const Sample sample = summary.status.value_or(ControllerStatus{}).measurement;
     const auto get_value = [&](double value) { return summary.status ? static_cast<float>(value) : NAN; };
     add_points(
-        unit, summary.is_stale,
+        unit,
         {get_value(sample.voltage_pu), get_value(summary.regulation.target), get_value(sample.active_power_pu),
          get_value(sample.reactive_power_pu), get_value(sample.field_current_pu), get_value(sample.field_voltage_pu),
          get_value(sample.speed_deviation_pu), get_value(compute_power_factor(sample)),
          get_value(get_mode_code(summary.regulation)), get_value(summary.driving_controller_count),
          get_value(summary.valid_sensor_count), get_value(summary.firing_bridge_count)},
-        summary.alarm_mask, summary.is_stale);
+        summary.is_stale, summary.is_incomplete, stale_service_alarms);
   }
   measurements.insert(measurements.end(), alarms.begin(), alarms.end());
   return measurements;
-}
-
-/// By address. An alarm of a unit also has a point of the station.
-std::map<std::uint32_t, AlarmTimes> find_alarm_times(const PlantConfig& plant, std::vector<AlarmLogEntry> entries) {
-  std::ranges::sort(entries, std::less());
-  std::map<std::uint32_t, AlarmTimes> times;
-  for (const AlarmLogEntry& entry : entries) {
-    if (entry.first_cycle != plant.timing.first_cycle) continue;
-    const std::int64_t unix_ms = std::llround(get_unix_ms(plant, entry.first_cycle, entry.time_ns));
-    const AlarmKey key = make_alarm_key(plant.layout, entry.change);
-    for (const UnitId unit : {kNoUnit, get_alarm_unit(plant.layout, key)}) {
-      AlarmTimes& alarm = times[get_base_address(unit) + kFirstAlarmOffset + static_cast<std::uint32_t>(key.alarm)];
-      if (entry.change.active == 0) {
-        alarm.last_clear_ms = unix_ms;
-      } else if (!alarm.first_raise_ms) {
-        alarm.first_raise_ms = unix_ms;
-      }
-    }
-  }
-  return times;
 }
 
 float get_deadband(std::uint32_t address) {
@@ -94,54 +84,58 @@ float get_deadband(std::uint32_t address) {
   }
 }
 
-bool exceeds_deadband(const Point& point, const Point& reported) {
+bool exceeds_deadband(const Point& point, float reported_value) {
   const float value = std::get<float>(point.value);
-  const float reported_value = std::get<float>(reported.value);
   return std::isnan(value) != std::isnan(reported_value) ||
          std::abs(value - reported_value) > get_deadband(point.address);
 }
 
-/// Appends the changes from `reported` to `point`, with the times of their observers.
-void append_alarm_changes(Point point, const Point& reported, const AlarmTimes& times, std::vector<Point>& changes) {
-  const bool is_active = std::get<bool>(point.value);
-  const bool was_active = std::get<bool>(reported.value);
-  const bool is_pulse =
-      !is_active && !was_active && times.first_raise_ms && times.last_clear_ms >= times.first_raise_ms;
-  if (is_pulse) changes.push_back({point.address, true, point.is_stale, *times.first_raise_ms});
-  if (is_pulse || is_active != was_active) {
-    point.unix_ms = (is_active ? times.first_raise_ms : times.last_clear_ms).value_or(point.unix_ms);
-  } else if (point.is_stale == reported.is_stale) {
-    return;
-  }
-  changes.push_back(point);
-}
-
 }  // namespace
 
-std::vector<Point> PointTable::update_points(const PlantModel& model, bool is_current) {
-  const PlantConfig& plant = model.get_plant();
-  points_ = list_points(model, is_current,
-                        std::llround(get_unix_ms(plant, plant.timing.first_cycle, model.get_view_time_ns())));
-  if (reported_points_.empty()) {
-    reported_points_ = points_;
-    alarm_arrival_count_ = model.get_alarm_log().get_arrival_count();
+PointTable::PointTable(const PlantModel& model) : model_(model), alarms_(model), points_(list_points(model, true)) {
+  for (const Point& point : points_) {
+    if (const float* value = std::get_if<float>(&point.value)) reported_ranges_.emplace_back(*value, *value);
   }
-  std::vector<AlarmLogEntry> entries;
-  alarm_arrival_count_ = model.get_alarm_log().read_arrivals(alarm_arrival_count_, SIZE_MAX, entries);
-  const std::map<std::uint32_t, AlarmTimes> alarm_times = find_alarm_times(plant, std::move(entries));
+  std::ignore = update_points(true);
+}
+
+std::vector<Point> PointTable::update_points(bool is_current) {
+  const std::vector<Point> previous_points = std::exchange(points_, list_points(model_, is_current));
   std::vector<Point> changes;
-  for (std::size_t index = 0; index < points_.size(); ++index) {
+  for (std::size_t index = 0; index < reported_ranges_.size(); ++index) {
     const Point& point = points_[index];
-    Point& reported = reported_points_[index];
-    if (std::holds_alternative<bool>(point.value)) {
-      const auto times = alarm_times.find(point.address);
-      append_alarm_changes(point, reported, times == alarm_times.end() ? AlarmTimes{} : times->second, changes);
-      reported = point;
-    } else if (point.is_stale != reported.is_stale || exceeds_deadband(point, reported)) {
-      changes.push_back(reported = point);
+    auto& [lowest_value, highest_value] = reported_ranges_[index];
+    if (point.is_stale != previous_points[index].is_stale || exceeds_deadband(point, lowest_value) ||
+        exceeds_deadband(point, highest_value)) {
+      lowest_value = highest_value = std::get<float>(point.value);
+      changes.push_back(point);
+    }
+  }
+  std::map<std::uint32_t, std::vector<AlarmTransition>> transitions;
+  for (auto& [signal, signal_transitions] : alarms_.collect_transitions(model_))
+    transitions[get_alarm_address(signal)] = std::move(signal_transitions);
+  for (std::size_t index = reported_ranges_.size(); index < points_.size(); ++index) {
+    Point& point = points_[index];
+    point.value = previous_points[index].value;
+    if (const auto entry = transitions.find(point.address); entry != transitions.end()) {
+      for (const auto& [time_ns, is_active] : entry->second)
+        changes.push_back({point.address, is_active, point.is_stale, get_time_tag_ms(model_, time_ns)});
+      point.value = changes.back().value;
+    } else if (point.is_stale != previous_points[index].is_stale) {
+      changes.push_back(point);
     }
   }
   return changes;
+}
+
+const std::vector<Point>& PointTable::interrogate_points() {
+  for (std::size_t index = 0; index < reported_ranges_.size(); ++index) {
+    auto& [lowest_value, highest_value] = reported_ranges_[index];
+    const float value = std::get<float>(points_[index].value);
+    lowest_value = std::min(lowest_value, value);
+    highest_value = std::max(highest_value, value);
+  }
+  return points_;
 }
 
 }  // namespace peerex

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "iec104/asdu.h"
-#include "operator/view/plant_model.h"
+#include "operator/view/alarm_transitions.h"
 
 namespace peerex {
 
@@ -11,17 +11,21 @@ inline constexpr std::uint32_t kAddressesPerUnit = 1000;
 /// The measurements and alarms that a gateway has last reported over IEC 60870-5-104; docs/iec104.md lists them.
 class PointTable {
  public:
-  /// Returns what has changed since the last call, by more than its deadband if it is a measurement. An alarm that has
-  /// come and gone in between is returned twice. The first call returns nothing. Unless `is_current`, all is stale.
-  [[nodiscard]] std::vector<iec104::Point> update_points(const PlantModel& model, bool is_current);
-  /// Returns the values of the last update, without any deadband.
-  [[nodiscard]] const std::vector<iec104::Point>& get_points() const { return points_; }
+  /// Starts from the present state of `model`, which outlives this object.
+  explicit PointTable(const PlantModel& model);
+
+  /// Returns each transition of an alarm since the last call, and each measurement that differs by more than its
+  /// deadband from a value that a master has. Unless `is_current`, all is stale.
+  [[nodiscard]] std::vector<iec104::Point> update_points(bool is_current);
+  /// Returns the values of the last update, without any deadband, for a master that then has them.
+  [[nodiscard]] const std::vector<iec104::Point>& interrogate_points();
 
  private:
+  const PlantModel& model_;
+  AlarmTransitionTracker alarms_;
   std::vector<iec104::Point> points_;
-  /// Parallel to points_.
-  std::vector<iec104::Point> reported_points_;
-  std::uint64_t alarm_arrival_count_ = 0;
+  /// Parallel to the measurements of points_: the lowest and the highest value that any master has.
+  std::vector<std::pair<float, float>> reported_ranges_;
 };
 
 }  // namespace peerex

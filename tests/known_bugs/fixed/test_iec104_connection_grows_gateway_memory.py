@@ -8,8 +8,8 @@ from harness.gateways import Plant
 
 CONNECTION_COUNT = 400
 TEST_FRAME = bytes([0x68, 4, 0x43, 0, 0, 0])
-WARM_UP_S, INTERVAL_S = 8, 15
-MAX_GROWTH_KIB = 400
+WARM_UP_S, INTERVAL_S = 3, 6
+MAX_GROWTH_KIB = 160
 
 
 def read_memory_kib(process_id):
