@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{50};
 
 /// Repeats the request until it is done, and returns that reply.
-json change_hosts(const PlantDirectory& directory, SimulatorCommand command, const json& request) {
+json change_hosts(const PlantDirectory& directory, SimulatorCommand command, json request) {
   directory.require_running();
   if (!exists(directory.get_host_path()))
     throw InputError("the plant in {} runs without --placement, so it has one host", directory.get_path().string());
@@ -25,6 +25,7 @@ json change_hosts(const PlantDirectory& directory, SimulatorCommand command, con
        std::this_thread::sleep_for(kPollInterval)) {
     json reply = receive_simulator_reply(send_simulator_request(directory, command, request).get());
     if (reply.at("is_done") == true) return reply;
+    if (reply.contains("start_time")) request["start_time"] = reply["start_time"];
   }
   throw std::runtime_error(fmt::format(
       "no majority has agreed within {} s, or the hosts that must take over have not caught up or are drained. The "

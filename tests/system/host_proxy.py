@@ -79,6 +79,8 @@ class Proxy(threading.Thread):
         self.unreachable_host = ""
         # These hosts exchange nothing with any other.
         self.isolated_hosts: set[str] = set()
+        # These two hosts exchange nothing with each other.
+        self.cut_pair: set[str] = set()
         # These hosts receive datagrams but cannot send any, so their connections stall too.
         self.mute_hosts: set[str] = set()
         # A session's connection to this host stalls for good at its first 1,400 bytes in a row, in either direction.
@@ -107,6 +109,8 @@ class Proxy(threading.Thread):
     def forward_datagram(self, udp_socket: socket.socket) -> None:
         content, (_, source_port) = udp_socket.recvfrom(65536)
         blocked_senders = {*self.udp_blocked_senders, *self.isolated_hosts, *self.mute_hosts}
+        if udp_socket in map(self.sockets.get, self.cut_pair):
+            blocked_senders |= self.cut_pair
         if any(self.sockets[name].getsockname()[1] == source_port for name in blocked_senders):
             return
         datagram = (content, ("127.0.0.2", udp_socket.getsockname()[1]))
@@ -147,7 +151,7 @@ class Proxy(threading.Thread):
             return self.find_client_host(client), server_host
 
         def is_stalled() -> bool:
-            if client in self.stalled_connections:
+            if client in self.stalled_connections or (self.cut_pair and self.cut_pair == set(list_hosts())):
                 return True
             stalled_hosts = {self.unreachable_host, *self.isolated_hosts, *self.mute_hosts} - {""}
             return self.is_cut or (bool(stalled_hosts) and not stalled_hosts.isdisjoint(list_hosts()))

@@ -458,6 +458,11 @@ bool Replication::replace_executor(int station, bool is_slow) {
   return implementation_->assigner_.replace_executor(station, is_slow);
 }
 
+bool Replication::is_better_connected(int station) const {
+  const Lock lock(implementation_->mutex_);
+  return implementation_->assigner_.is_better_connected(station);
+}
+
 std::vector<HostId> Replication::list_successors(int station) const {
   const Lock lock(implementation_->mutex_);
   return implementation_->status_.state ? implementation_->assigner_.rank_successors(station, true)

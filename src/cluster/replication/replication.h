@@ -96,6 +96,9 @@ class Replication {
   /// ready host that is neither drained nor slow, and joins SharedState::slow_hosts. Returns whether this host will
   /// try.
   bool replace_executor(int station, bool is_slow);
+  /// Returns whether this host is ready and not drained, and has a working link to the station's executor, to each host
+  /// that the executor has one to, and to a further host.
+  [[nodiscard]] bool is_better_connected(int station) const;
   /// See StationAssigner::rank_successors().
   [[nodiscard]] std::vector<HostId> list_successors(int station) const;
   /// Moves a station of this host to one that has none and is not drained, if there is one. With its last station,

@@ -213,6 +213,28 @@ bool StationAssigner::has_quorum_lost(HostId host, bool counts_input) const {
   return options_.quorum.is_quorum(hosts);
 }
 
+bool StationAssigner::is_better_connected(int station) const {
+  const HostId self = options_.self;
+  if (!state_ || !can_execute(self) || is_avoided(self) || !reports_.at(self).replica.is_ready) return false;
+  const HostId executor = state_->executors[station].host;
+  const HostSet own_hosts = list_connected_hosts(self);
+  if (!own_hosts[executor]) return false;
+  const HostSet executor_hosts = list_connected_hosts(executor);
+  return own_hosts != executor_hosts && (executor_hosts & ~own_hosts).none();
+}
+
+HostSet StationAssigner::list_connected_hosts(HostId host) const {
+  HostSet hosts;
+  for (const auto& [other, report] : reports_)
+    hosts[other] = live_hosts_[other] && std::ranges::count(report.failed_hosts, host) == 0;
+  // This host need not hear all that `host` does.
+  for (std::size_t other = 0; other < options_.quorum.host_count; ++other)
+    hosts[other] =
+        hosts[other] || (!live_hosts_[other] && host != options_.self && options_.quorum.get_members()[other]);
+  for (const HostId failed_host : reports_.at(host).failed_hosts) hosts.reset(failed_host);
+  return hosts;
+}
+
 bool StationAssigner::can_execute(HostId host) const {
   const auto report = reports_.find(host);
   return report != reports_.end() && report->second.is_ready && (live_hosts_ & options_.quorum.get_all_hosts())[host];

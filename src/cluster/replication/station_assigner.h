@@ -85,6 +85,8 @@ class StationAssigner {
   /// Returns the live hosts whose checkpoint of the station is newer than `info`, the newest first.
   [[nodiscard]] std::vector<HostId> list_checkpoint_sources(int station,
                                                             const std::optional<CheckpointInfo>& info) const;
+  /// See Replication.
+  [[nodiscard]] bool is_better_connected(int station) const;
   /// Returns whether a quorum does not hear `host` or, if `counts_input` is set, is not heard by it.
   [[nodiscard]] bool has_quorum_lost(HostId host, bool counts_input) const;
 
@@ -113,6 +115,8 @@ class StationAssigner {
   [[nodiscard]] SharedState plan_transition();
   [[nodiscard]] std::optional<SharedChange> plan_start() const;
   [[nodiscard]] std::optional<SharedChange> plan_adoption() const;
+  /// Returns the hosts that hear `host` and are heard by it, as far as the reports of the live hosts show.
+  [[nodiscard]] HostSet list_connected_hosts(HostId host) const;
   [[nodiscard]] bool can_execute(HostId host) const;
   [[nodiscard]] bool is_avoided(HostId host) const;
   [[nodiscard]] std::ptrdiff_t count_stations(HostId host) const;

@@ -26,6 +26,10 @@ class PlantMonitor {
   [[nodiscard]] PlantView get_plant_view() const;
   /// Changes when an earlier view must no longer be served: a setpoint has changed, or statuses may have been missed.
   [[nodiscard]] std::uint64_t get_view_revision() const { return view_revision_; }
+  /// Changes with any node's active alarms, and with the alarm log.
+  [[nodiscard]] std::uint64_t get_alarm_revision() const {
+    return alarms_.get_revision() + alarms_.get_log().get_arrival_count();
+  }
   [[nodiscard]] const NodeStatus* find_status(NodeId node) const { return statuses_.find_status(node); }
   [[nodiscard]] bool is_silent(NodeId node) const { return now_ - arrival_times_[node] > kStaleStatusCycles; }
   void invalidate_view() { ++view_revision_; }

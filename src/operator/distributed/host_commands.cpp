@@ -1,5 +1,6 @@
 #include "operator/distributed/host_commands.h"
 
+#include "cluster/link/host_sockets.h"
 #include "cluster/replication/membership.h"
 #include "core/error.h"
 
@@ -7,6 +8,9 @@ namespace peerex {
 namespace {
 
 using nlohmann::json;
+
+/// A command repeats its request much more often.
+constexpr TimeNs kChangeTimeoutNs = kSecond;
 
 /// What a host that hears the executor and a majority knows.
 struct PlantView {
@@ -18,6 +22,39 @@ struct PlantView {
   /// Absent until the executor has computed a cycle under its epoch.
   std::optional<ReplicaReport> executor_report;
 };
+
+/// `change` applies only to the state that the command has checked, so it cannot undo a later command.
+void request_change(const PlantView& plant, const std::function<void(SharedState&)>& change) {
+  plant.replication.request_change(
+      [change, base = plant.state, deadline_ns = read_monotonic_clock_ns() + kChangeTimeoutNs](SharedState& state) {
+        if (state == base && read_monotonic_clock_ns() < deadline_ns) change(state);
+      });
+}
+
+/// SharedState::user_value has, by host, the incarnation and the monotonic time of its newest barrier.
+using Barriers = std::map<HostId, std::pair<HostIncarnation, TimeNs>>;
+
+Barriers decode_barriers(const SharedState& state) {
+  return state.user_value.empty() ? Barriers() : json::parse(state.user_value).get<Barriers>();
+}
+
+/// Returns whether `state` was agreed after `start_ns`, and so has every change that was complete by then. Otherwise it
+/// proposes a state that shows this.
+bool pass_barrier(const SharedState& state, TimeNs start_ns, HostId self, Replication& replication) {
+  const auto has_barrier = [self, start_ns, incarnation = replication.get_incarnation()](const SharedState& agreed) {
+    const auto [barrier_incarnation, time_ns] = decode_barriers(agreed)[self];
+    return barrier_incarnation == incarnation && time_ns >= start_ns;
+  };
+  if (has_barrier(state)) return true;
+  replication.request_change([=, incarnation = replication.get_incarnation()](SharedState& successor) {
+    if (has_barrier(successor)) return;
+    Barriers barriers = decode_barriers(successor);
+    std::erase_if(barriers, [&](const auto& entry) { return successor.quorum.removed_hosts[entry.first]; });
+    barriers[self] = {incarnation, start_ns};
+    successor.user_value = json(barriers).dump();
+  });
+  return false;
+}
 
 void require_other_executor(const PlantView& plant, HostId host) {
   HostSet hosts = plant.state.quorum.get_all_hosts().reset(host);
@@ -42,8 +79,7 @@ bool drain_host(const PlantView& plant, HostId host, bool is_drained) {
                            plant.executor_report->drained_hosts.contains(host));
   }
   if (is_drained) require_other_executor(plant, host);
-  plant.replication.request_change([host, is_drained](SharedState& state) {
-    if (state.quorum.removed_hosts[host] || state.leaving_hosts[host]) return;
+  request_change(plant, [host, is_drained](SharedState& state) {
     state.drained_hosts.erase(host);
     state.slow_hosts.reset(host);
     if (is_drained) state.drained_hosts.insert(host);
@@ -68,7 +104,7 @@ bool add_host(const PlantView& plant, HostId host, const HostAddress& address) {
   }
   if (host > quorum.host_count || (host == quorum.host_count && hosts.size() > host && hosts[host] != address))
     throw InputError("this host's placement file has a host number that the plant has not given; delete that entry");
-  plant.replication.request_change([host, address](SharedState& state) { add_learner(state, host, address); });
+  request_change(plant, [host, address](SharedState& state) { add_learner(state, host, address); });
   return false;
 }
 
@@ -85,7 +121,7 @@ bool remove_host(const PlantView& plant, HostId host) {
     throw InputError("the plant would have no majority without host {}; first start or remove host {}", name,
                      format_host_names(plant.placement, quorum.get_all_hosts() & ~plant.live_hosts));
   }
-  plant.replication.request_change([host](SharedState& state) { request_removal(state, host); });
+  request_change(plant, [host](SharedState& state) { request_removal(state, host); });
   return false;
 }
 
@@ -112,11 +148,14 @@ json execute_host_command(SimulatorCommand command, const json& request, const H
   const ClusterStatus status = replication.get_status();
   const std::shared_ptr<const Placement> placement = network.get_current_placement();
   if (command == SimulatorCommand::kDeclareLost) return declare_lost_hosts(request, *placement, replication);
+  const TimeNs start_ns = request.value("start_time", read_monotonic_clock_ns());
+  if (!status.state || !pass_barrier(*status.state, start_ns, network.get_own_id(), replication) ||
+      !replication.find_executor(0))
+    return {{"is_done", false}, {"start_time", start_ns}};
   const std::string name = request.at("host");
   const auto entry = std::ranges::find(placement->hosts, name, &HostAddress::name);
   const bool is_new = command == SimulatorCommand::kAddHost && entry == placement->hosts.end();
   const HostId host = is_new ? placement->hosts.size() : placement->find_host(name);
-  if (!status.state || !replication.find_executor(0)) return {{"is_done", false}};
 
   PlantView plant{*placement, network.get_own_id(), *status.state, status.live_hosts, replication};
   const StationExecutor& executor = plant.state.executors[0];

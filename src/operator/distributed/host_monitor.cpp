@@ -11,6 +11,7 @@ namespace {
 
 constexpr HostStreamId kStream = make_stream_id(HostProtocol::kRunningPlant);
 constexpr TimeNs kReportIntervalNs = 20 * kMillisecond;
+/// For each host: twice the requests that it can have pending.
 constexpr std::size_t kMaxQueuedRequestCount = 8192;
 /// The taken requests form one entry of the log, which must fit a message.
 constexpr std::size_t kMaxTakenSize = 1 << 20;
@@ -20,7 +21,13 @@ struct NumberedReport {
   TimeNs send_time_ns = 0;
   ReplicaReport report;
 };
-using PlantMessage = std::variant<NumberedReport, ForwardedRequest>;
+
+struct Probe {
+  std::uint64_t number = 0;
+  bool is_reply = false;
+};
+
+using PlantMessage = std::variant<NumberedReport, ForwardedRequest, Probe>;
 
 BootId draw_boot_id() {
   std::random_device device;
@@ -103,9 +110,27 @@ std::optional<TimeNs> HostMonitor::convert_time_ns(HostId host, TimeNs time_ns) 
   return offset == clock_offsets_ns_.end() ? std::nullopt : std::optional(time_ns + offset->second);
 }
 
-void HostMonitor::forward_request(HostId executor, const ForwardedRequest& request) {
-  if (executor == network_.get_own_id()) return queue_request(request);
-  send_to_live_host(network_, executor, kStream, save_state_bytes(PlantMessage(request)));
+bool HostMonitor::forward_request(HostId executor, HostSessionId session, const ForwardedRequest& request) {
+  if (executor != network_.get_own_id())
+    return network_.send_message(executor, session, kStream, save_state_bytes(PlantMessage(request)));
+  queue_request(request);
+  return true;
+}
+
+std::uint64_t HostMonitor::send_probe() {
+  const std::uint64_t number = ++probe_count_;
+  for (std::size_t host = 0, count = network_.get_current_placement()->hosts.size(); host < count; ++host) {
+    if (host != network_.get_own_id())
+      send_to_live_host(network_, host, kStream, save_state_bytes(PlantMessage(Probe{number})));
+  }
+  return number;
+}
+
+HostSet HostMonitor::list_probed_hosts(std::uint64_t number) const {
+  HostSet hosts;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [host, answered_number] : answered_probes_) hosts[host] = answered_number >= number;
+  return hosts.set(network_.get_own_id());
 }
 
 std::vector<LoggedRequest> HostMonitor::take_requests(Epoch epoch, const std::stop_token& stop) {
@@ -123,7 +148,7 @@ std::vector<LoggedRequest> HostMonitor::take_requests(Epoch epoch, const std::st
 
 void HostMonitor::queue_request(ForwardedRequest request) {
   std::unique_lock lock(mutex_);
-  if (requests_.size() == kMaxQueuedRequestCount) requests_.pop_front();
+  if (requests_.size() >= kMaxQueuedRequestCount * reports_.size()) requests_.pop_front();
   requests_.push_back(std::move(request));
   lock.unlock();
   request_arrival_.notify_one();
@@ -151,6 +176,15 @@ void HostMonitor::run_thread(const std::stop_token& stop) {
     if (!received) continue;
     PlantMessage message;
     load_state_bytes(received->content, message);
+    if (auto* const probe = std::get_if<Probe>(&message)) {
+      if (std::exchange(probe->is_reply, true)) {
+        const std::scoped_lock lock(mutex_);
+        answered_probes_[received->sender] = probe->number;
+      } else {
+        network_.send_message(received->sender, received->session, kStream, save_state_bytes(message));
+      }
+      continue;
+    }
     if (auto* const request = std::get_if<ForwardedRequest>(&message)) {
       std::unique_lock lock(mutex_);
       // A sender has reported its plant on the same session.

@@ -41,6 +41,8 @@ struct ReplicaReport {
   /// use.
   Epoch executed_epoch = 0;
   std::set<HostId> drained_hosts;
+  /// All hosts whose racks it then did not use.
+  std::set<HostId> unused_hosts;
   /// The wall time for which the plant has waited for the log in that epoch.
   TimeNs log_wait_ns = 0;
   /// Counts the intervals in which it has waited for a rack. It ends such a wait itself.
@@ -94,8 +96,13 @@ class HostMonitor {
   /// Converts this host's monotonic time into the lowest that `host` can then have, so that no deadline is extended.
   /// Returns nullopt if that host has not been heard.
   [[nodiscard]] std::optional<TimeNs> convert_time_ns(HostId host, TimeNs time_ns) const;
-  /// The request is lost if `executor`, which may be this host, has failed.
-  void forward_request(HostId executor, const ForwardedRequest& request);
+  /// `executor` may be this host. Returns false if `session` has ended or its queue is full. The requests of a session
+  /// arrive in order, but those in transit are lost when it ends.
+  [[nodiscard]] bool forward_request(HostId executor, HostSessionId session, const ForwardedRequest& request);
+  /// Asks each live host for a reply. Returns the probe's number, which exceeds those of the earlier ones.
+  std::uint64_t send_probe();
+  /// Returns this host, and those that have answered the probe `number` or a later one.
+  [[nodiscard]] HostSet list_probed_hosts(std::uint64_t number) const;
   /// Removes and returns the oldest received requests of `epoch`, about 1 MiB at most, once there is one or after
   /// `stop`. Drops those of earlier epochs.
   [[nodiscard]] std::vector<LoggedRequest> take_requests(Epoch epoch, const std::stop_token& stop);
@@ -120,6 +127,9 @@ class HostMonitor {
   /// A lower bound of each host's monotonic clock minus this one's.
   std::map<HostId, TimeNs> clock_offsets_ns_;
   std::deque<ForwardedRequest> requests_;
+  std::atomic<std::uint64_t> probe_count_ = 0;
+  /// By host, the highest number of a probe that it has answered.
+  std::map<HostId, std::uint64_t> answered_probes_;
   std::jthread thread_;
 };
 

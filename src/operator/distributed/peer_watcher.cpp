@@ -13,6 +13,8 @@ namespace {
 constexpr TimeNs kWaitReportDelayNs = 4 * kSecond;
 /// Keeps the followers from asking for the plant at the same time.
 constexpr TimeNs kStallRankDelayNs = 100 * kMillisecond;
+/// The hosts notice a failure or a return at different times, which differ by less than this many failure timeouts.
+constexpr int kLinkTimeoutCount = 2;
 /// Replication::set_host_cost() of a host with a rack, whose loss costs its nodes too.
 constexpr double kRackCost = 1;
 
@@ -39,6 +41,7 @@ void PeerWatcher::poll_peers() {
   update_addresses();
   replace_stalled_executor(now_ns);
   replace_slow_executor(now_ns);
+  replace_disconnected_executor(now_ns);
   update_executor_link();
   report_blocked_datagrams();
   if (parts_.router.is_serving()) service_time_ns_ = now_ns;
@@ -90,6 +93,7 @@ void PeerWatcher::replace_stalled_executor(TimeNs now_ns) {
   const bool has_changed = std::exchange(executor_, executor) != executor || has_advanced || waits_for_rack;
   // A stall of this process is no evidence.
   const bool has_slept = now_ns - std::exchange(poll_time_ns_, now_ns) > placement_.failure_timeout_ns;
+  if (has_slept) equal_links_time_ns_ = now_ns;
   if (has_changed || has_slept || !executor || executor->host == self_ || !parts_.router.is_replica_current()) {
     stall_start_ns_ = now_ns;
   } else if (now_ns - stall_start_ns_ > stall_timeout_ns_) {
@@ -134,6 +138,18 @@ void PeerWatcher::replace_slow_executor(TimeNs now_ns) {
     log_host_message(fmt::format("the plant is lastingly slow on host {}, and its load does not explain that",
                                  parts_.network.get_host_name(executor->host)));
   }
+}
+
+void PeerWatcher::replace_disconnected_executor(TimeNs now_ns) {
+  if (!parts_.replication.is_better_connected(0)) equal_links_time_ns_ = now_ns;
+  const TimeNs excess_ns =
+      now_ns - equal_links_time_ns_ - kLinkTimeoutCount * std::max(placement_.failure_timeout_ns, kSecond);
+  if (excess_ns <= 0) return;
+  const std::vector<HostId> successors = parts_.replication.list_successors(0);
+  if (excess_ns <= (std::ranges::find(successors, self_) - successors.begin()) * kStallRankDelayNs) return;
+  equal_links_time_ns_ = now_ns;
+  if (parts_.replication.replace_executor(0, false))
+    log_host_message("the executor lacks a link to a host that this one reaches, so this host takes the plant over");
 }
 
 void PeerWatcher::update_executor_link() {

@@ -41,6 +41,8 @@ class PeerWatcher {
   void replace_stalled_executor(TimeNs now_ns);
   /// Takes the plant over from a host that computes it much more slowly than this one could.
   void replace_slow_executor(TimeNs now_ns);
+  /// Takes the plant over from a host that lastingly lacks a link to another one, which then cannot serve its clients.
+  void replace_disconnected_executor(TimeNs now_ns);
   /// Has this host's gateways forward requests while its replica is over one poll behind the executor.
   void update_executor_link();
   void report_blocked_datagrams();
@@ -66,6 +68,8 @@ class PeerWatcher {
   std::uint64_t rack_wait_count_ = 0;
   TimeNs stall_start_ns_ = 0;
   TimeNs stall_timeout_ns_ = 0;
+  /// When this host last had no better links than the executor.
+  TimeNs equal_links_time_ns_ = poll_time_ns_;
   SpeedMonitor speed_monitor_;
   /// At the previous call of replace_slow_executor().
   std::optional<StationExecutor> monitored_executor_;

@@ -8,6 +8,9 @@ namespace peerex {
 
 /// Serves one host's control socket, on a thread of its own. A request that changes the plant goes to the executor, and
 /// is answered when this host's replica finds it in the log. The replica answers the others directly. Thread-safe.
+///
+/// A request that is in the log of one host can take effect at any later time. So one that cannot be repeated, and a
+/// stop, is held until a majority has answered a probe; without that, it certainly has no effect.
 class RequestRouter {
  public:
   /// The references outlive the router. It refuses requests once it has known no executor for `timeout_ns`, and
@@ -25,6 +28,10 @@ class RequestRouter {
   [[nodiscard]] FileDescriptor accept_connection();
   /// Returns the connection that waits for the reply to `request`, or an invalid descriptor.
   [[nodiscard]] FileDescriptor take_connection(const LoggedRequest& request);
+  /// Drops the requests up to `sequence_number`, whose effects the replica's checkpoint has.
+  void forget_requests(std::uint64_t sequence_number);
+  /// From now on, sends no request to an executor. Returns whether a stop has been sent, and so can take effect.
+  [[nodiscard]] bool stop_forwarding();
   /// Returns the monotonic time at which `peerex down` asked this host to stop, or kNever.
   [[nodiscard]] TimeNs get_stop_time_ns() const { return stop_time_ns_; }
 
@@ -35,14 +42,21 @@ class RequestRouter {
     /// In this host's monotonic time. The request is forgotten some time after it.
     TimeNs expiry_ns = kNever;
     bool is_unrepeatable = false;
-    /// The last executor that it was sent to.
-    Epoch epoch = 0;
+    bool is_stop = false;
+  };
+
+  struct HeldRequest {
+    std::uint64_t probe_number = 0;
+    PendingRequest request;
   };
 
   void run_thread(const std::stop_token& stop);
   void route_request(FileDescriptor connection, const std::string& packet);
   /// Returns whether another request would exceed the descriptors for clients. Requires mutex_.
   [[nodiscard]] bool lacks_descriptors() const;
+  void hold_request(PendingRequest request);
+  /// Makes the held requests pending once a majority has answered, and refuses those that are about to expire.
+  void release_requests(TimeNs now_ns);
   /// Sends each request that `executor` has not got.
   void forward_requests(const StationExecutor& executor);
 
@@ -63,6 +77,13 @@ class RequestRouter {
   /// By sequence number.
   std::map<std::uint64_t, PendingRequest> pending_requests_;
   std::uint64_t request_count_ = 0;
+  std::deque<HeldRequest> held_requests_;
+  TimeNs probe_time_ns_ = 0;
+  /// The requests up to that number have been sent to the executor of this epoch, in this session.
+  std::pair<Epoch, HostSessionId> receiver_;
+  std::uint64_t sent_count_ = 0;
+  bool has_sent_stop_ = false;
+  bool is_forwarding_ = true;
   std::jthread thread_;
 };
 

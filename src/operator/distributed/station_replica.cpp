@@ -49,6 +49,8 @@ StationReplica::StationReplica(ReplicaHost host, const RunStart& start, std::uin
 CheckResult StationReplica::execute_run(RunOptions options, std::size_t max_event_count, const RunFunction& run) {
   if (!options.restore_points.empty())
     load_state_bytes(options.restore_points.front()->checkpoint->get_section(kReplicaSection), state_);
+  if (const auto own = state_.sequence_numbers.find(host_.monitor.get_boot_id()); own != state_.sequence_numbers.end())
+    host_.router.forget_requests(own->second);
   connect_options(options);
   connect_file_checks(options);
   CheckResult result = execute_plant_run(start_.scenario, options, max_event_count, run,
@@ -340,14 +342,9 @@ void StationReplica::start_executing(SimulationControl& control) {
 
 void StationReplica::place_nodes(TimeNs time_ns, bool is_forced) {
   const Placement& placement = host_.network.get_placement();
-  const std::set<HostId> drained_hosts = host_.replication.get_status().state.value().drained_hosts;
-  // A rack that has been ready and is silent has failed, so it stays in use.
-  std::set<HostId> unused_hosts;
-  const std::map<HostId, ReplicaReport> reports = host_.monitor.list_reports();
-  for (const auto& [host, rack] : racks_->get_racks()) {
-    const bool is_ready = reports.contains(host) && reports.at(host).progress_start_index == start_.log_index;
-    if (!is_ready || drained_hosts.contains(host)) unused_hosts.insert(host);
-  }
+  const SharedState state = host_.replication.get_status().state.value();
+  const std::set<HostId>& drained_hosts = state.drained_hosts;
+  const std::set<HostId> unused_hosts = list_unused_racks(state, is_forced);
   const int unit_count = plant_.layout.unit_count;
   if (std::exchange(unused_hosts_, unused_hosts) != unused_hosts || is_forced || moved_unit_count_ < unit_count) {
     // No client waits for the first cycle of a run, and racks would join again after each move.
@@ -367,7 +364,29 @@ void StationReplica::place_nodes(TimeNs time_ns, bool is_forced) {
     if (moved_unit_count_ == unit_count) report.executed_epoch = epoch_;
     report.log_wait_ns = log_wait_ns_;
     report.drained_hosts = drained_hosts;
+    report.unused_hosts = unused_hosts;
   });
+}
+
+std::set<HostId> StationReplica::list_unused_racks(const SharedState& state, bool is_new_epoch) const {
+  const std::map<HostId, ReplicaReport> reports = host_.monitor.list_reports();
+  const std::map<HostId, ReplicaReport> live_reports = host_.monitor.list_live_reports();
+  const std::set<HostId>* previous_hosts = &unused_hosts_;
+  for (Epoch epoch = 0; const auto& [host, report] : reports) {
+    if (!is_new_epoch || report.progress_start_index != start_.log_index || report.executed_epoch <= epoch) continue;
+    epoch = report.executed_epoch;
+    previous_hosts = &report.unused_hosts;
+  }
+  std::set<HostId> hosts;
+  for (const auto& [host, rack] : racks_->get_racks()) {
+    // A rack that is in use and silent has failed, so it stays in use. Any other gets its nodes only while it runs.
+    const bool is_ready =
+        previous_hosts->contains(host)
+            ? live_reports.contains(host) && live_reports.at(host).replica_start_index == start_.log_index
+            : reports.contains(host) && reports.at(host).progress_start_index == start_.log_index;
+    if (!is_ready || state.drained_hosts.contains(host) || !state.quorum.get_all_hosts()[host]) hosts.insert(host);
+  }
+  return hosts;
 }
 
 void StationReplica::update_follower_lag() {
@@ -400,6 +419,7 @@ std::map<NodeId, ProcessChange> StationReplica::poll_failed_nodes() {
 void StationReplica::apply_inputs(SimulationControl& control, SimulatorService& service, const CycleInputs& inputs) {
   for (const auto& [node, change] : inputs.node_states) {
     logged_node_states_.erase(node);
+    state_change_cycles_[node] = cycle_;
     if (state_.failed_nodes.erase(node) > 0 && change != ProcessChange::kContinued) state_.failed_nodes[node] = change;
   }
   std::set<std::pair<BootId, std::uint64_t>> expired_requests;
@@ -418,6 +438,8 @@ void StationReplica::apply_inputs(SimulationControl& control, SimulatorService& 
       send_control_packet(connection.get(), format_unavailable_reply("the request's run has ended"));
     } else if (document["command"] != get_name(SimulatorCommand::kSynchronize)) {
       service.execute_request(control, document, std::move(connection));
+    } else if (document.contains("gateway") && has_recent_failure(document["gateway"])) {
+      send_control_packet(connection.get(), format_unavailable_reply("the gateway's process is stopped"));
     } else if (connection.get() >= 0) {
       send_control_packet(connection.get(), format_json(describe_run()));
     }
@@ -428,6 +450,12 @@ void StationReplica::apply_inputs(SimulationControl& control, SimulatorService& 
     control.add_step_failure(failure);
     state_.failed_nodes[failure.node] = failure.change;
   }
+}
+
+bool StationReplica::has_recent_failure(NodeId node) const {
+  const auto change = state_change_cycles_.find(node);
+  return state_.failed_nodes.contains(node) ||
+         (change != state_change_cycles_.end() && cycle_ < change->second + 2 * SegmentLength::kMaxCycleCount);
 }
 
 nlohmann::json StationReplica::describe_run() const {

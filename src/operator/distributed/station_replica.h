@@ -91,10 +91,15 @@ class StationReplica {
   /// Gives the racks that can be used their nodes, and the other nodes a process here. Unless `is_forced`, it does
   /// nothing once all nodes are placed, if those racks are the same as before.
   void place_nodes(TimeNs time_ns, bool is_forced);
+  /// Returns the hosts whose racks' nodes must run on this one.
+  [[nodiscard]] std::set<HostId> list_unused_racks(const SharedState& state, bool is_new_epoch) const;
   void update_follower_lag();
   void move_nodes(const std::function<bool(NodeId)>& needs_process);
   [[nodiscard]] std::map<NodeId, ProcessChange> poll_failed_nodes();
   void apply_inputs(SimulationControl& control, SimulatorService& service, const CycleInputs& inputs);
+  /// Returns whether the node's process has failed on the executor, or the node may have had no step since. On any
+  /// other host, the front end of such a gateway keeps running with an old view.
+  [[nodiscard]] bool has_recent_failure(NodeId node) const;
   /// Returns `run` of GET /api/v1/status.
   [[nodiscard]] nlohmann::json describe_run() const;
   /// Returns the state's checksum in one cycle of many, and otherwise 0. Compares those that the executor has logged.
@@ -118,6 +123,8 @@ class StationReplica {
   std::optional<StationExecutor> executor_;
   TimeNs executor_change_ns_ = -kNever;
   std::set<BootId> stopped_boots_;
+  /// By node, when its entry of State::failed_nodes last changed or ended.
+  std::map<NodeId, Cycle> state_change_cycles_;
   /// See ReplicaProgress.
   TimeNs compute_time_ns_ = 0;
   TimeNs segment_start_ns_ = 0;

@@ -5,6 +5,7 @@
 #include "cluster/link/host_sockets.h"
 #include "operator/distributed/peer_watcher.h"
 #include "operator/plant/exit_report.h"
+#include "report/report.h"
 
 namespace peerex {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::chrono::milliseconds kPollInterval{10};
 
 }  // namespace
+
+std::string format_plant_verdict(Verdict verdict) { return fmt::format("Verdict since `up`: {}\n", get_name(verdict)); }
 
 bool StopCoordinator::wait_for_peers(const FinishedRun& run, TimeNs wait_timeout_ns) {
   const TimeNs deadline_ns = read_monotonic_clock_ns() + wait_timeout_ns;
@@ -22,8 +25,9 @@ bool StopCoordinator::wait_for_peers(const FinishedRun& run, TimeNs wait_timeout
     log_host_message(fmt::format("host {} has not caught up and stops too; it may lack this run's records and reports",
                                  format_host_names(*network_.get_current_placement(), hosts)));
   }
-  // The client can have been interrupted during that wait.
-  const bool is_reported = run.has_stop_client && has_connected_exit_listener();
+  // The client can have been interrupted during that wait. It must have the verdict before any host discards that.
+  const bool is_reported =
+      run.has_stop_client && send_exit_report({get_exit_status(run.verdict), format_plant_verdict(run.verdict)});
   monitor_.update_report(
       [&](ReplicaReport& report) { report.has_stop_client = report.is_verdict_reported = is_reported; });
   if (is_reported) return true;

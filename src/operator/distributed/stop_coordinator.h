@@ -16,6 +16,9 @@ struct FinishedRun {
   bool has_stop_client = false;
 };
 
+/// Returns the line with which `peerex down` reports the verdict of all runs that no earlier one has reported.
+[[nodiscard]] std::string format_plant_verdict(Verdict verdict);
+
 /// Lets the hosts end together after `peerex down`, also those that are still catching up. One thread uses it.
 class StopCoordinator {
  public:

@@ -501,7 +501,8 @@ Awaitable<bool> FrontEnd::synchronize_view() {
   if (synchronization_failure_time_ >= call_time) co_return false;
   try {
     const WallTime start_time = std::chrono::steady_clock::now();
-    run_ = co_await call_simulator(SimulatorCommand::kSynchronize, nullptr);
+    nlohmann::json arguments{{"gateway", model_.get_gateway()}};
+    run_ = co_await call_simulator(SimulatorCommand::kSynchronize, std::move(arguments));
     synchronization_start_time_ = start_time;
   } catch (const std::runtime_error&) {
     synchronization_failure_time_ = std::chrono::steady_clock::now();
@@ -515,7 +516,9 @@ Awaitable<void> FrontEnd::wait_for_other_gateway() {
   const TimeNs time_ns = std::ranges::max_element(step_times_)->load();
   const TimeNs min_time_ns = time_ns - kMaxGatewaySkewCycles * from_us(model_.get_plant().timing.cycle_us);
   const WallTime deadline = std::chrono::steady_clock::now() + kMaxStepInterval;
-  while (step_time_ns_ < time_ns && step_time_ns_ >= min_time_ns && std::chrono::steady_clock::now() < deadline)
+  // The plant can stand still between the two gateways' steps, as on a loaded machine.
+  while (step_time_ns_ < time_ns && step_time_ns_ >= min_time_ns &&
+         (!model_.is_view_stale() || std::chrono::steady_clock::now() < deadline))
     co_await sleep_for(std::chrono::milliseconds(1));
 }
 

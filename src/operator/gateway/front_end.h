@@ -80,7 +80,11 @@ class FrontEnd {
  public:
   FrontEnd(const PlantConfig& plant, NodeId gateway, const FrontEndOptions& options, SharedGatewayState& shared_state);
 
-  void set_step_time(TimeNs time_ns) { shared_step_time_ns_ = step_time_ns_ = time_ns; }
+  void set_step_time(TimeNs time_ns) {
+    // The other gateway must know a time before this one shows it.
+    shared_step_time_ns_ = time_ns;
+    step_time_ns_ = time_ns;
+  }
   /// Discards the report and returns false if the queue is full; the requests that it concerns then end as unknown.
   bool post_report(StepReport report);
 

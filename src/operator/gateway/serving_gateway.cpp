@@ -43,7 +43,6 @@ class ServingGateway final : public Node {
   void step(const StepInput& input, std::span<const StorageCompletion> completions, StepOutput& output) override {
     const WallTime start_time = std::chrono::steady_clock::now();
     gateway_.step(input, completions, output);
-    front_end_.set_step_time(input.local_time_ns);
 
     StepReport report{input.local_time_ns,
                       start_time,
@@ -56,11 +55,12 @@ class ServingGateway final : public Node {
     }
     // The view must be current when the warm-up ends, because `up` then tells the user that the plant runs.
     if (start_time >= view_time_ + kViewInterval || view_time_ < get_resume_time() || input.local_time_ns < 0 ||
-        ++view_age_cycles_ >= kMaxViewIntervalCycles || view_revision_ != gateway_.get_monitor().get_view_revision()) {
+        ++view_age_cycles_ >= kMaxViewIntervalCycles || view_revision_ != get_monitor_revision()) {
       post_view(std::move(report));
     } else if (!report.requests.empty() || !report.replies.empty()) {
       front_end_.post_report(std::move(report));
     }
+    front_end_.set_step_time(input.local_time_ns);
   }
 
   /// The front end and its connections are no part of the plant.
@@ -68,6 +68,11 @@ class ServingGateway final : public Node {
   void load_state(StateReader& archive) override { gateway_.load_state(archive); }
 
  private:
+  /// An alarm changes the view at its step and not by the wall clock, so that it does at the same time on every host.
+  [[nodiscard]] std::uint64_t get_monitor_revision() const {
+    return gateway_.get_monitor().get_view_revision() + gateway_.get_monitor().get_alarm_revision();
+  }
+
   void post_view(StepReport report) {
     const PlantMonitor& monitor = gateway_.get_monitor();
     report.view = monitor.get_plant_view();
@@ -75,7 +80,7 @@ class ServingGateway final : public Node {
         monitor.get_alarm_log().read_arrivals(alarm_arrival_count_, SIZE_MAX, report.alarm_entries);
     view_time_ = report.wall_time;
     view_age_cycles_ = 0;
-    view_revision_ = monitor.get_view_revision();
+    view_revision_ = get_monitor_revision();
     if (front_end_.post_report(std::move(report))) alarm_arrival_count_ = arrival_count;
   }
 

@@ -1,7 +1,6 @@
 #include "operator/plant/exit_report.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -31,13 +30,13 @@ bool has_exit_listener() {
   return !listeners.empty();
 }
 
-bool has_connected_exit_listener() {
+bool send_exit_report(const ExitReport& report) {
+  const std::string packet =
+      format_json({{"exit_status", report.exit_status}, {"message", report.message.substr(0, kMaxMessageBytes)}});
   const std::scoped_lock lock(listeners_mutex);
-  return std::ranges::any_of(listeners, [](const FileDescriptor& listener) {
-    pollfd request{listener.get(), POLLRDHUP};
-    // A replica executes another host's request without a connection.
-    return listener.get() >= 0 && poll(&request, 1, 0) == 0;
-  });
+  bool is_sent = false;
+  for (const FileDescriptor& listener : listeners) is_sent |= send_control_packet(listener.get(), packet);
+  return is_sent;
 }
 
 void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text) {
@@ -51,18 +50,15 @@ void store_or_report_exit(const PlantDirectory& directory, const PlantState& sta
     print_diagnostic("{}", message);
     message += verdict_text;
   }
-  message = message.substr(0, kMaxMessageBytes);
-  const std::string packet = format_json({{"exit_status", state.exit_status}, {"message", message}});
-  const std::scoped_lock lock(listeners_mutex);
-  for (const FileDescriptor& listener : listeners) send_control_packet(listener.get(), packet);
+  send_exit_report({state.exit_status, message});
 }
 
 std::optional<ExitReport> receive_exit_report(int connection) {
-  while (true) {
+  for (std::optional<ExitReport> report;;) {
     const std::string packet = receive_control_packet(connection, MSG_DONTWAIT).value_or("");
-    if (packet.empty()) return std::nullopt;
+    if (packet.empty()) return report;
     const nlohmann::json reply = nlohmann::json::parse(packet);
-    if (reply.contains("exit_status")) return ExitReport{reply.at("exit_status"), reply.at("message")};
+    if (reply.contains("exit_status")) report = {reply.at("exit_status"), reply.at("message")};
   }
 }
 

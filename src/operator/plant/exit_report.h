@@ -20,14 +20,14 @@ void add_exit_listener(int connection);
 
 /// Returns whether a stop has been requested.
 [[nodiscard]] bool has_exit_listener();
-/// Returns whether the client of a stop request still waits for the exit status.
-[[nodiscard]] bool has_connected_exit_listener();
+/// Sends `report` to the clients of the stop requests. Returns whether one of them is still connected, and so has it.
+bool send_exit_report(const ExitReport& report);
 
 /// Writes the `state` of a plant that has finished, and sends its exit status to the listeners. They also get
 /// `verdict_text` if the write fails or the plant has a log.
 void store_or_report_exit(const PlantDirectory& directory, const PlantState& state, std::string_view verdict_text);
 
-/// Returns the report that a plant, which has exited, left on the connection of a stop request.
+/// Returns the last report that a plant, which has exited, left on the connection of a stop request.
 [[nodiscard]] std::optional<ExitReport> receive_exit_report(int connection);
 
 }  // namespace peerex

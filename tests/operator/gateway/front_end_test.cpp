@@ -42,6 +42,17 @@ TEST_F(FrontEndRead, WaitsForTheStepThatTheOtherGatewayHasRun) {
   EXPECT_EQ(time_ns_, 100 * kMillisecond);
 }
 
+TEST_F(FrontEndRead, WaitsThroughAStallOfThePlantWhileItsViewIsCurrent) {
+  const PlantView view = build_plant_view(plant_.layout, std::vector<ReceivedStatus>(plant_.layout.get_node_count()));
+  const WallTime start_time = std::chrono::steady_clock::now();
+  front_end_.post_report({.time_ns = 99 * kMillisecond, .wall_time = start_time, .view = view});
+  front_end_.run_ready_tasks();
+  start_read(99 * kMillisecond, 100 * kMillisecond);
+  std::this_thread::sleep_for(std::chrono::milliseconds(400));
+  front_end_.run_ready_tasks();
+  EXPECT_TRUE(!time_ns_ || front_end_.get_model().is_view_stale());
+}
+
 TEST_F(FrontEndRead, DoesNotWaitForAGatewayWhoseClockIsFarAhead) {
   start_read(99 * kMillisecond, kSecond);
   EXPECT_EQ(time_ns_, 99 * kMillisecond);

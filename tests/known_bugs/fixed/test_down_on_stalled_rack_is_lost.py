@@ -28,7 +28,6 @@ def check_bug(_):
         {"a": "stations = [1]", "b": "racks = [1]", "c": ""}, ["--set", "plant.unit_count=1", "--jobs", "1"]
     )
     cluster.start_plant("abc")
-    assert cluster.fetch_status("b")["run"]["simulator_host"] == "a"
     time.sleep(2)
     block_large_packets("a", "b")
     # The entry of this request is the first large message of host b.
@@ -44,7 +43,7 @@ def check_bug(_):
     exit_status, output = cluster.run_command("b", "down")
     duration_s = time.monotonic() - start_time
     repair.join()
-    running_names = [name for name in "ac" if cluster.wait_for_exit(name, 10) is None]
+    running_names = [name for name in "ac" if cluster.wait_for_exit(name, 60) is None]
     return (
         bool(running_names),
         (

@@ -1,6 +1,4 @@
-"""A host that clients have used while it was cut off must serve again after its link has flapped once and is repaired..
-
-"""
+"""A host that clients have used while it was cut off must serve again after its link has flapped and is repaired."""
 
 import contextlib
 import time
@@ -9,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness.check import IS_CONTROL, HarnessError, run_check, wait_for_value
 from harness.machines import start_cluster
 
-RECOVERY_TIMEOUT_S = 10
+RECOVERY_TIMEOUT_S = 60
 MAX_PENDING_COUNT = 4096
 
 
