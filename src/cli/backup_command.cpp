@@ -8,6 +8,7 @@
 #include "core/error.h"
 #include "operator/plant/control_socket.h"
 #include "operator/runner/backup_content.h"
+#include "operator/runner/plant_run.h"
 
 namespace peerex {
 namespace {
@@ -78,6 +79,15 @@ class BackupCommand : public PlantCommand {
   std::filesystem::path path_;
 };
 
+/// Release 0.4.0 stored the rate of generated requests, which a host that is given a copy of the file would send.
+void remove_stored_traffic(const PlantDirectory& directory) try {
+  const Scenario scenario = load_scenario(directory.get_scenario_path());
+  if (scenario.operators.rate_per_s > 0) store_scenario(directory, scenario);
+} catch (const InputError&) {
+  // `peerex up` reports it.
+  return;
+}
+
 class RestoreCommand : public PlantCommand {
   void add_plant_options(std::vector<Option>& options) override {
     options = {{"FILE", &path_, "A file that `peerex backup` wrote", true}};
@@ -85,6 +95,7 @@ class RestoreCommand : public PlantCommand {
 
   int run_on_plant(const PlantDirectory& directory) override {
     const std::size_t file_count = restore_backup(path_, directory);
+    remove_stored_traffic(directory);
     fmt::print("Restored {} files to {}; `peerex up` starts the plant.\n", file_count, directory.get_path().string());
     return 0;
   }

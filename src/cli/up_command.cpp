@@ -212,7 +212,7 @@ class UpCommand : public PlantCommand {
   /// The stored scenario has the earlier plant file's values, and would override those of a file that --set names.
   [[nodiscard]] bool uses_stored_scenario(const PlantDirectory& directory) const {
     return scenario_path_.empty() && (directory.has_state() || exists(directory.get_scenario_path())) &&
-           std::ranges::none_of(overrides_, [](const std::string& assignment) {
+           !has_unconfirmed_scenario(directory) && std::ranges::none_of(overrides_, [](const std::string& assignment) {
              return parse_override(assignment).contains("plant_file");
            });
   }

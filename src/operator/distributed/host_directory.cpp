@@ -8,6 +8,7 @@
 #include "core/error.h"
 #include "history/checksum.h"
 #include "history/run_origin.h"
+#include "operator/plant/durable_files.h"
 #include "operator/plant/exit_report.h"
 #include "operator/plant/token.h"
 #include "operator/runner/earlier_runs.h"
@@ -37,7 +38,33 @@ std::vector<std::uint32_t> list_interface_addresses() {
   return addresses;
 }
 
+bool is_local_address(std::uint32_t address) {
+  const FileDescriptor probe(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in name{.sin_family = AF_INET, .sin_addr = {address}};
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+}
+
+std::filesystem::path get_unconfirmed_marker_path(const PlantDirectory& directory) {
+  return directory.get_state_directory() / "scenario.unconfirmed";
+}
+
+/// Unlike Placement::node_hosts, it does not depend on the numbers of units, sensors and bridges.
+std::set<std::tuple<HostId, NodeRole, int>> list_remote_roles(const Placement& placement, const Layout& layout) {
+  std::set<std::tuple<HostId, NodeRole, int>> roles;
+  for (int node = 0; node < layout.get_node_count(); ++node) {
+    const HostId host = placement.node_hosts[0][node];
+    const bool has_fixed_count = layout.get_role(node) == NodeRole::kController || layout.get_unit(node) == kNoUnit;
+    if (host != placement.station_hosts[0])
+      roles.emplace(host, layout.get_role(node), has_fixed_count ? layout.get_role_index(node) : 0);
+  }
+  return roles;
+}
+
 }  // namespace
+
+bool has_unconfirmed_scenario(const PlantDirectory& directory) {
+  return exists(get_unconfirmed_marker_path(directory)) && !exists(directory.get_state_directory() / "identity.json");
+}
 
 HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario, Placement placement, HostId self,
                              const PlantRunnerOptions& options)
@@ -71,7 +98,8 @@ HostDirectory::HostDirectory(const PlantDirectory& directory, Scenario scenario,
   front_end_.endpoints = state_.endpoints;
   control_listener_ = open_control_listener(directory);
   // A scenario that the hosts refuse must not replace the stored one.
-  if (!exists(directory.get_scenario_path())) store_scenario(directory, scenario_);
+  if (!exists(directory.get_scenario_path())) replace_file_durably(get_unconfirmed_marker_path(directory), "");
+  if (has_unconfirmed_scenario(directory)) store_scenario(directory, scenario_);
   state_ = {.endpoints = state_.endpoints};
   directory.write_state(state_);
 }
@@ -96,7 +124,9 @@ void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
     HostId host = placement_.node_hosts[0][layout.get_node(NodeRole::kGateway, kNoUnit, index)];
     if (std::ranges::count(gateway_hosts_, host) > 0) host = (host + 1) % placement_.get_founder_count();
     gateway_hosts_.push_back(host);
-    const std::uint32_t address = select_address(host, try_resolve_host(placement_.hosts[host]));
+    const std::uint32_t host_address = try_resolve_host(placement_.hosts[host]);
+    remote_hosts_[host] = !is_local_address(host_address);
+    const std::uint32_t address = select_address(host, host_address);
     // No connection to the broadcast address succeeds. It stands for a name that does not resolve.
     endpoints.gateway_addresses.push_back(format_address(address != INADDR_ANY ? address : INADDR_BROADCAST));
     front_end_.unserved_gateways.insert(index);
@@ -106,10 +136,13 @@ void HostDirectory::reserve_ports(const PlantRunnerOptions& options) {
 
 void HostDirectory::reserve_gateway_ports(int index) {
   const GatewayEndpoints& endpoints = state_.endpoints;
+  // After a failure, none of them may stay reserved.
+  PortReservations ports;
   for (const auto& port : {std::optional(endpoints.http_port), {endpoints.modbus_port}, endpoints.iec104_port}) {
     if (port)
-      std::ignore = ports_.reserve_ports({.address = endpoints.address, .gateway_count = 1}, *port + index, false);
+      std::ignore = ports.reserve_ports({.address = endpoints.address, .gateway_count = 1}, *port + index, false);
   }
+  ports_.push_back(std::move(ports));
   front_end_.unserved_gateways.erase(index);
 }
 
@@ -118,9 +151,10 @@ FrontEndOptions HostDirectory::claim_gateways() {
   for (const int index : std::set(front_end_.unserved_gateways)) {
     const HostId host = gateway_hosts_[index];
     // A host that this one has never heard may be lost for good, so its address in the placement file counts.
-    const std::string address = own_addresses_.contains(host) ? format_address(own_addresses_[host])
-                                                              : state_.endpoints.gateway_addresses[index];
-    if (host != self_ && address == format_address(own_addresses_[self_])) continue;
+    const std::uint32_t address = own_addresses_.contains(host)
+                                      ? own_addresses_[host]
+                                      : inet_addr(state_.endpoints.gateway_addresses[index].c_str());
+    if (host != self_ && shares_address(host, address)) continue;
     try {
       reserve_gateway_ports(index);
     } catch (const InputError&) {
@@ -132,6 +166,31 @@ FrontEndOptions HostDirectory::claim_gateways() {
   FrontEndOptions options = front_end_;
   options.endpoints = state_.endpoints;
   return options;
+}
+
+bool HostDirectory::shares_address(HostId host, std::uint32_t address) const {
+  // Each machine has its own loopback addresses.
+  return address == own_addresses_.at(self_) && (!is_loopback_address(address) || !remote_hosts_[host]);
+}
+
+bool HostDirectory::claim_own_gateway() {
+  const std::scoped_lock lock(mutex_);
+  for (const int index : std::set(front_end_.unserved_gateways)) {
+    if (gateway_hosts_[index] != self_) continue;
+    try {
+      reserve_gateway_ports(index);
+      return true;
+    } catch (const InputError&) {
+      // The removed host has the ports until it exits.
+      continue;
+    }
+  }
+  return false;
+}
+
+void HostDirectory::confirm_scenario() const {
+  store_scenario(get_directory(), scenario_);
+  if (remove(get_unconfirmed_marker_path(get_directory()))) sync_directory(get_directory().get_state_directory());
 }
 
 std::vector<HostId> HostDirectory::list_gateway_hosts() {
@@ -177,6 +236,8 @@ std::optional<std::vector<std::string>> HostDirectory::update_addresses(const st
   for (const auto& [host, report] : reports) {
     listen_addresses_[host] = report.listen_address;
     own_addresses_[host] = report.own_address;
+    if (host >= placement_.get_founder_count() && is_loopback_address(report.own_address) && !remote_hosts_[host])
+      remote_hosts_[host] = !is_local_address(network.get_status(host).address);
     std::ranges::transform(report.interface_addresses, std::back_inserter(console_addresses), format_address);
     const std::uint32_t address =
         host == self_ ? report.own_address : select_address(host, network.get_status(host).address);
@@ -196,8 +257,11 @@ std::optional<std::vector<std::string>> HostDirectory::update_addresses(const st
 
 json HostDirectory::describe_host() const {
   json assignment{placement_.station_hosts, placement_.node_hosts};
-  for (const HostAddress& host : std::span(placement_.hosts).first(placement_.get_founder_count()))
+  json roles{placement_.station_hosts, list_remote_roles(placement_, scenario_.plant.layout)};
+  for (const HostAddress& host : std::span(placement_.hosts).first(placement_.get_founder_count())) {
     assignment.push_back(host.name);
+    roles.push_back(host.name);
+  }
   std::map<int, std::string> served_gateways;
   for (int index = 0; index < state_.endpoints.gateway_count && own_addresses_.at(self_) != INADDR_ANY; ++index) {
     if (!front_end_.unserved_gateways.contains(index))
@@ -207,6 +271,7 @@ json HostDirectory::describe_host() const {
           {"served_gateways", served_gateways},
           {"name", placement_.hosts[self_].name},
           {"assignment_checksum", compute_checksum_text(assignment.dump())},
+          {"roles_checksum", compute_checksum_text(roles.dump())},
           {"listen_addresses", listen_addresses_},
           {"own_addresses", own_addresses_},
           {"gateway_addresses", state_.endpoints.gateway_addresses},
@@ -225,7 +290,11 @@ void HostDirectory::record_host() const {
     throw InputError("directory {} belongs to host {}; give each host its own --directory",
                      get_directory().get_path().string(), stored["name"].get<std::string>());
   }
-  if (stored.at("assignment_checksum") != host["assignment_checksum"]) {
+  // Only in a share of release 0.3.0 does each node's host matter.
+  const bool has_all_disks =
+      stored.contains("roles_checksum") && !exists(get_directory().get_path() / kLegacyAgreementPath);
+  const char* const key = has_all_disks ? "roles_checksum" : "assignment_checksum";
+  if (stored.at(key) != host[key] && !has_unconfirmed_scenario(get_directory())) {
     throw InputError(
         "the plant in {} has run with other hosts, nodes or assignments, and its disks are where those put them; only "
         "addresses, ports, timeouts and the hosts of `peerex add-host` can change",

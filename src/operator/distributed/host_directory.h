@@ -9,6 +9,9 @@
 
 namespace peerex {
 
+/// Returns whether the directory's scenario is only that of a command which has never joined a plant.
+[[nodiscard]] bool has_unconfirmed_scenario(const PlantDirectory& directory);
+
 /// One host's directory and ports in a running plant on several hosts.
 class HostDirectory {
  public:
@@ -45,6 +48,11 @@ class HostDirectory {
   /// Returns the options of a new replica's gateways. They also serve the ports of other hosts' gateways, unless those
   /// have this host's address. Thread-safe.
   [[nodiscard]] FrontEndOptions claim_gateways();
+  /// Returns true once it has reserved the ports of a gateway that has been given to this host since claim_gateways().
+  /// Only a new replica serves them. Thread-safe.
+  [[nodiscard]] bool claim_own_gateway();
+  /// Stores the scenario as that of the directory's plant. Call it once the hosts have agreed on it.
+  void confirm_scenario() const;
 
   void record_exit(int exit_status, std::string_view verdict_text, bool has_stopped_alone);
 
@@ -55,6 +63,8 @@ class HostDirectory {
   void store_host_file() const;
   /// Returns the address at which this host reaches the gateways of `host`, or 0. `host_address` is that of its name.
   [[nodiscard]] std::uint32_t select_address(HostId host, std::uint32_t host_address) const;
+  /// Returns whether the gateways of `host` may listen on the same sockets as those of this one.
+  [[nodiscard]] bool shares_address(HostId host, std::uint32_t address) const;
   void reserve_gateway_ports(int index);
   void reserve_ports(const PlantRunnerOptions& options);
 
@@ -71,7 +81,9 @@ class HostDirectory {
   /// ReplicaReport::listen_address and own_address of each host that has ever been heard.
   std::map<HostId, std::uint32_t> listen_addresses_;
   std::map<HostId, std::uint32_t> own_addresses_;
-  PortReservations ports_;
+  /// Those whose address belongs to another machine or network namespace.
+  HostSet remote_hosts_;
+  std::vector<PortReservations> ports_;
   FileDescriptor control_listener_;
 };
 

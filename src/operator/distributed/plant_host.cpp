@@ -99,6 +99,7 @@ class PlantHost {
       const std::optional<Verdict> verdict = stop_.find_peer_verdict();
       if (verdict)
         log_host_message("the plant has stopped before this host has caught up, so its files are incomplete");
+      has_unconfirmed_stop_ = router_.stop_forwarding();
       if (!verdict) leave_plant();
       return verdict;
     }
@@ -113,6 +114,9 @@ class PlantHost {
   }
 
   [[nodiscard]] bool has_finished_run() const { return finished_run_.has_value(); }
+
+  /// Returns whether this host has stopped alone, but has sent the stop of `peerex down` to an executor.
+  [[nodiscard]] bool has_unconfirmed_stop() const { return has_unconfirmed_stop_; }
 
  private:
   /// Returns false after `timeout_ns`.
@@ -146,6 +150,7 @@ class PlantHost {
           directory_.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index));
       if (!is_directory(path)) throw ReplicaRestart(fmt::format("{} has been removed", path.string()));
     }
+    if (is_replica_running_ && host_.claim_own_gateway()) throw ReplicaRestart("it must serve a further gateway");
     for (const auto& [host, report] : monitor_.list_agreeing_reports()) {
       if (is_replica_running_ && report.replica_start_index > start_index_)
         throw ReplicaRestart("a later run has started", report.replica_start_index);
@@ -362,7 +367,7 @@ class PlantHost {
     }
     const auto& [start, checkpoint] = restored;
     legacy_share_.remove_files();
-    store_scenario(directory_, host_.get_scenario());
+    host_.confirm_scenario();
     watcher_.update_addresses();
     const FrontEndOptions front_end = host_.claim_gateways();
     set_running_plant_options(front_end, start.scenario.plant.timing, options);
@@ -507,6 +512,7 @@ class PlantHost {
   bool is_replica_running_ = false;
   bool has_rejected_checkpoint_ = false;
   std::optional<FinishedRun> finished_run_;
+  bool has_unconfirmed_stop_ = false;
   bool is_log_confirmed_ = false;
   /// Why this host has failed to start a run.
   std::exception_ptr start_error_;
@@ -540,10 +546,17 @@ int run_plant_host(HostDirectory& host, const RunOptions& options, std::size_t m
   const std::optional<Verdict> verdict = plant_host->run_until_stopped(on_ready);
   // A host that only has its peers' verdict lacks their data too.
   const bool has_stopped_alone = !plant_host->has_finished_run();
+  const bool has_unconfirmed_stop = plant_host->has_unconfirmed_stop();
   plant_host.reset();
-  const std::string text = verdict ? fmt::format("Verdict since `up`: {}\n", get_name(*verdict))
-                                   : fmt::format("Only host {} has stopped; other hosts may still run the plant.\n",
-                                                 host.get_placement().hosts[host.get_own_id()].name);
+  const std::string& name = host.get_placement().hosts[host.get_own_id()].name;
+  std::string text = fmt::format("Only host {} has stopped; other hosts may still run the plant.\n", name);
+  if (has_unconfirmed_stop) {
+    text = fmt::format(
+        "Host {} has stopped before a majority confirmed `down`. That can still end the run on the other hosts, so "
+        "repeat `peerex down` on one of them.\n",
+        name);
+  }
+  if (verdict) text = format_plant_verdict(*verdict);
   fmt::print("{}", text);
   const int exit_status = get_exit_status(verdict.value_or(Verdict::kNoVerdict));
   host.record_exit(exit_status, text, has_stopped_alone);

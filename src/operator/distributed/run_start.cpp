@@ -58,15 +58,18 @@ json read_start_document(const CheckpointStore& store) {
 Verdict parse_verdict(const json& name) { return parse_enum<Verdict>(name.get<std::string>()).value(); }
 
 /// Covers what has_same_plant() ignores. The first element has the events, and the second is that of the stored
-/// scenario, which lacks them.
+/// scenario, which has neither them nor generated requests.
 std::array<std::string, 2> compute_traffic_checksums(const Scenario& scenario) {
   const OperatorsConfig& operators = scenario.operators;
-  const std::string text = json{scenario.seed,           operators.client_count, operators.rate_per_s,
-                                operators.zipf_exponent, operators.step_pu,      operators.units}
-                               .dump();
+  const auto format_traffic = [&](double rate_per_s) {
+    return json{scenario.seed,           operators.client_count, rate_per_s,
+                operators.zipf_exponent, operators.step_pu,      operators.units}
+        .dump();
+  };
   std::string events;
   for (const Event& event : scenario.events) events += format_event(event, scenario.plant);
-  return {compute_checksum_text(text + events), compute_checksum_text(text)};
+  return {compute_checksum_text(format_traffic(operators.rate_per_s) + events),
+          compute_checksum_text(format_traffic(0))};
 }
 
 void copy_inherited_files(const PlantDirectory& source, const PlantDirectory& destination) {

@@ -132,6 +132,7 @@ void StationReplica::connect_options(RunOptions& options) {
 
   options.checkpoints.inputs = format_run_inputs(start_.scenario, options);
   options.checkpoints.max_count = 2;
+  options.checkpoints.max_wall_interval = std::chrono::seconds(kMaxCheckpointIntervalNs / kSecond);
   options.checkpoints.add_sections = [this](Checkpoint& checkpoint) {
     checkpoint.sections[kReplicaSection] = save_state_bytes(state_);
     checkpoint_index_ = state_.read_point.index;

@@ -170,6 +170,7 @@ PlantState resume_directory(const PlantDirectory& directory, const Scenario& sce
 
 void store_scenario(const PlantDirectory& directory, Scenario scenario) {
   scenario.events.clear();
+  scenario.operators.rate_per_s = 0;
   if (scenario.station) {
     // The cascade's directory has the whole scenario.
     scenario.station.reset();

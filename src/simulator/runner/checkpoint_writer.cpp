@@ -65,9 +65,10 @@ void CheckpointWriter::advance(SimulationControl& control, bool is_last) {
 bool CheckpointWriter::is_due(TimeNs time_ns) const {
   if (const std::optional<TimeNs> interval_ns = options_.checkpoints.interval_ns)
     return time_ns / *interval_ns > last_time_ns_ / *interval_ns;
+  const auto interval = std::max<Clock::duration>(
+      {kMinInterval, kIntervalsPerStall * stall_duration_, kIntervalsPerWrite * write_duration_});
   return !is_writing_ &&
-         Clock::now() - last_end_time_ >= std::max<Clock::duration>({kMinInterval, kIntervalsPerStall * stall_duration_,
-                                                                     kIntervalsPerWrite * write_duration_});
+         Clock::now() - last_end_time_ >= std::min<Clock::duration>(interval, options_.checkpoints.max_wall_interval);
 }
 
 void CheckpointWriter::save_checkpoint(SimulationControl& control) {

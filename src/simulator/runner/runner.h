@@ -20,6 +20,8 @@ struct CheckpointOptions {
   std::string inputs;
   /// In plant time. By default the interval follows from the wall time that a checkpoint takes.
   std::optional<TimeNs> interval_ns;
+  /// Bounds the default interval, because the measured time includes any freeze of the process.
+  std::chrono::seconds max_wall_interval{600};
   /// See CheckpointDirectoryOptions.
   std::uint64_t max_bytes = 0;
   std::size_t max_count = 128;

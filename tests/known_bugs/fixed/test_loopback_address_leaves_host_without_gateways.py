@@ -2,9 +2,8 @@
 
 import subprocess
 import sys
-import time
 
-from harness.check import IS_CONTROL, run_check, wait_for_value
+from harness.check import IS_CONTROL, run_check, wait_for_value, wait_until
 from harness.machines import Cluster
 
 PROBE = "import socket, sys; sys.exit(socket.socket().connect_ex(('127.0.0.1', int(sys.argv[1]))) != 0)"
@@ -21,7 +20,8 @@ def check_bug(_):
     for host in cluster.hosts:
         host.start_process()
     wait_for_value(lambda: cluster.hosts[0].run_command("status").stdout.count("follower") == 2, "two followers")
-    time.sleep(2)
+    wait_until(lambda: all(len(list_served_gateways(host)) == 2 and host.run_command("status").returncode == 0
+                           for host in cluster.hosts), 60)
     has_bug = False
     for host in cluster.hosts:
         gateways = list_served_gateways(host)
