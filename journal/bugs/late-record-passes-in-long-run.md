@@ -12,7 +12,9 @@
   carried. The carried locations now count as copies (`CarriedEvidence.KnowsACopyWhoseReportIsNoLongerCarried`).
 - **Cost.** Three more lists in the findings, which older ones lack: 24 bytes for each such record, 56 for each report of its trigger and 64
   for each delay. They are empty while no record is under way.
-- **What remains.** Beyond 256 triggers of a unit, or if all nodes forgot a trigger, the delay of a record that was reported `not_archived` is
-  not judged after 120 s. Second copies are judged only for the newest 256 triggers.
-- **Test.** `CarriedEvidence.FindsARecordThatStallsAfterTheLongestLeadIn`, `FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn`,
-  `JudgesATimeLimitThatIsLongerThanTheLeadIn` and `LeavesALateRecordUndecidedIfTheFindingsLackItsDelays`. All gave `pass` without the fix.
+- **Beyond the bound.** A trigger that every node has forgotten is carried too. If more than 256 of a unit have waited for 120 s, `records` stays `undecided`. Without
+  retention, the oldest 256 triggers that lack a copy are carried beside the newest 256. The three tests after the first below failed without that.
+- **What remains.** After the loss of an archive's disk, or with a `retention_count` above 256, the time for a second copy is judged only for the newest 256 triggers.
+- **Test.** `CarriedEvidence.FindsARecordThatStallsAfterTheLongestLeadIn`, `FindsAStalledRecordWhoseTriggerEveryNodeHadForgotten`,
+  `LeavesTheRecordsUndecidedIfMoreTriggersAreAwaitedThanCarried`, `KeepsARecordThatLacksACopyBehindManyNewerTriggers`, `FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn`,
+  `JudgesATimeLimitThatIsLongerThanTheLeadIn` and `LeavesALateRecordUndecidedIfTheFindingsLackItsDelays`. All failed without the fix.

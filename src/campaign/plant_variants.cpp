@@ -23,7 +23,7 @@ const std::vector<ModelVariant> kModelVariants{
       "regulator.kf=0.03", "regulator.e1=2.5", "regulator.se1=0.1", "regulator.e2=3.5", "regulator.se2=0.4"}},
     {"GENROE_ESAC8B",
      {"generator.model=GENROE", "generator.xq_p=0.4", "generator.tqo_p=0.5", "regulator.model=ESAC8B", "regulator.ka=1",
-      "regulator.kpr=60", "regulator.kir=30", "regulator.kdr=10", "regulator.tdr=0.05", "regulator.kp=12",
+      "regulator.kpr=60", "regulator.kir=12", "regulator.kdr=10", "regulator.tdr=0.05", "regulator.kp=12",
       "regulator.kc=0", "regulator.te=0.3", "regulator.e1=2.5", "regulator.se1=0.1", "regulator.e2=3.5",
       "regulator.se2=0.4"}},
     {"ESDC1A",

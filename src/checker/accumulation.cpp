@@ -22,8 +22,6 @@ namespace peerex {
 namespace {
 
 constexpr TimeNs kLeadInNs = 20 * kSecond;
-/// A record that can still complete extends the lead-in to its first sample, until its trigger is this old.
-constexpr TimeNs kMaxLeadInNs = 120 * kSecond;
 /// Some node reports a trigger within this time.
 constexpr TimeNs kTriggerDelayNs = 5 * kSecond;
 /// Some checkers read a few cycles before their window.

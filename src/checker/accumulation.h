@@ -8,6 +8,9 @@
 
 namespace peerex {
 
+/// A record that can still complete extends the lead-in to its first sample, until its trigger is this old.
+inline constexpr TimeNs kMaxLeadInNs = 120 * kSecond;
+
 /// Returns the start of the window for the next extend_result(). It precedes the end of `earlier` by the time for which
 /// a cause can still explain a finding.
 [[nodiscard]] TimeNs get_next_window_start_ns(const CheckResult& earlier, const PlantConfig& plant);

@@ -247,6 +247,13 @@ class EventReader {
                                format_toml_time_ms(event.start_ns), event.start_ns == end_ns_ ? "at" : "after",
                                format_toml_time_ms(end_ns_)));
     }
+    // The checker takes that fault for a repetition, so only the line's trip shows whether it has happened.
+    if (event.start_ns > last_start_ns_ && !event.after_acknowledgement.empty() && event.duration_ns == kNever &&
+        table.contains("reclose_ms")) {
+      table.reject("reclose_ms",
+                   fmt::format("the fault at the reclosing ends {} ms after the acknowledgement; duration_ms = {}",
+                               format_toml_time_ms(event.start_ns), format_toml_time_ms(end_ns_)));
+    }
     // The file's size limits the tables that do not expand, which are all that a replay.toml has.
     const std::size_t count = targets.size() * repeat_count * std::max<std::size_t>(event.from.size(), 1);
     std::vector<std::string> from_patterns;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "config/names.h"
@@ -47,6 +48,12 @@ constexpr double kMaxRemainingRatio = 0.8;
 constexpr double kReversalCount = 10;
 /// Far above the rounding errors, and far below a response that has not decayed.
 constexpr double kMinReversalPu = 1e-8;
+/// A swing with a period of up to kSlowSpanIntervalCount intervals, and more, shows in the changes of the intervals'
+/// mean voltages. It is followed until those are below kMinSlowChangePu, or for two such spans after the first
+/// kMaxIntervalCount intervals. It needs an outer loop unless it is far larger.
+constexpr std::size_t kSlowSpanIntervalCount = 40;
+constexpr double kMinSlowChangePu = 5e-8;
+constexpr double kMinOuterLoopChangePu = 1e-9;
 /// The bands of the voltage promise.
 constexpr double kMaxDriftPu = 0.01;
 constexpr double kMaxFieldCurrentDriftPu = 0.05;
@@ -92,6 +99,7 @@ struct Response {
   double amplitude = 0;
   /// Of the voltage.
   int reversal_count = 0;
+  double mean_voltage_pu = 0;
 };
 
 class ProbedStation {
@@ -121,6 +129,13 @@ class ProbedStation {
 
   [[nodiscard]] const ProbeSize& get_size() const { return size_; }
 
+  [[nodiscard]] bool has_outer_loop() const {
+    return std::ranges::any_of(units_, [](const Unit& unit) {
+      const ControlMode mode = unit.setpoint.mode;
+      return mode == ControlMode::kReactivePower || mode == ControlMode::kPowerFactor || is_joint(mode);
+    });
+  }
+
   [[nodiscard]] std::vector<Measurement> list_measurements() const {
     std::vector<Measurement> measurements(units_.size());
     std::ranges::transform(units_, measurements.begin(), &Unit::measurement);
@@ -131,11 +146,15 @@ class ProbedStation {
   std::vector<Response> measure_responses() {
     std::vector<ValueRange> voltages(units_.size());
     std::vector<ValueRange> speeds(units_.size());
+    std::vector<double> offset_sums_pu(units_.size());
+    int cycle_count = 0;
     for (const TimeNs end_ns = time_ns_ + kIntervalNs; time_ns_ < end_ns; time_ns_ += cycle_ns_) {
       advance_cycle();
+      ++cycle_count;
       for (std::size_t index = 0; index < units_.size(); ++index) {
         const Measurement& measurement = units_[index].measurement;
         voltages[index].add_value(measurement.voltage_pu);
+        offset_sums_pu[index] += measurement.voltage_pu - units_[index].initial_voltage_pu;
         speeds[index].add_value(measurement.is_breaker_closed() ? kSpeedWeight * measurement.speed_deviation_pu : 0);
         units_[index].reversals.add_value(measurement.voltage_pu);
       }
@@ -144,8 +163,9 @@ class ProbedStation {
     for (std::size_t index = 0; index < units_.size(); ++index) {
       const double amplitude =
           std::max(voltages[index].high - voltages[index].low, speeds[index].high - speeds[index].low);
-      responses.push_back(
-          {std::isnan(amplitude) ? HUGE_VAL : amplitude, std::exchange(units_[index].reversals.count, 0)});
+      responses.push_back({std::isnan(amplitude) ? HUGE_VAL : amplitude,
+                           std::exchange(units_[index].reversals.count, 0),
+                           units_[index].initial_voltage_pu + offset_sums_pu[index] / cycle_count});
     }
     return responses;
   }
@@ -227,18 +247,68 @@ bool is_damped(std::span<const Response> largest) {
              std::ranges::max(previous, {}, &Response::amplitude).amplitude;
 }
 
+/// By interval and unit.
+using ResponseSeries = std::vector<std::vector<Response>>;
+
+/// Returns the largest change of the unit's mean voltage in the `count` intervals before `end_index`.
+double find_largest_change_pu(const ResponseSeries& series, std::size_t unit, std::size_t end_index,
+                              std::size_t count) {
+  double change_pu = 0;
+  for (std::size_t index = end_index - count; index < end_index; ++index) {
+    change_pu =
+        std::max(change_pu, std::abs(series[index][unit].mean_voltage_pu - series[index - 1][unit].mean_voltage_pu));
+  }
+  return change_pu;
+}
+
+/// Continues a response whose fast swings have decayed. The range of one interval is only the slope of a slow swing,
+/// which vanishes at each crest.
+ProbeResult measure_slow_stability(ProbedStation& station, ResponseSeries series) {
+  const auto units = std::views::iota(std::size_t{0}, series.front().size());
+  const double min_change_pu =
+      station.get_size().scale * (station.has_outer_loop() ? kMinOuterLoopChangePu : kMinSlowChangePu);
+  const auto has_decayed = [&](std::size_t unit) {
+    const std::size_t count = std::max<std::size_t>(series.size() / 3, 2);
+    return series.size() > count && find_largest_change_pu(series, unit, series.size(), count) <= min_change_pu;
+  };
+  while (series.size() < kMaxIntervalCount + 2 * kSlowSpanIntervalCount) {
+    if (std::ranges::all_of(units, has_decayed)) return {};
+    series.push_back(station.measure_responses());
+  }
+  ProbeResult result;
+  for (const std::size_t unit : units) {
+    ReversalCounter reversals;
+    ValueRange means;
+    for (const std::vector<Response>& responses : std::span(series).last(2 * kSlowSpanIntervalCount)) {
+      reversals.add_value(responses[unit].mean_voltage_pu);
+      means.add_value(responses[unit].mean_voltage_pu);
+    }
+    if (reversals.count < 2 || means.high - means.low <= station.get_size().min_amplitude_pu) continue;
+    const double last_pu = find_largest_change_pu(series, unit, series.size(), kSlowSpanIntervalCount);
+    const double previous_pu =
+        find_largest_change_pu(series, unit, series.size() - kSlowSpanIntervalCount, kSlowSpanIntervalCount);
+    if (last_pu <= compute_power(kMaxRemainingRatio, reversals.count / (2 * kReversalCount)) * previous_pu) continue;
+    result.unstable_units.push_back(static_cast<UnitId>(unit));
+    result.has_grown |= last_pu > kGrownRatio * previous_pu;
+  }
+  return result;
+}
+
 ProbeResult measure_stability(ProbedStation& station) {
-  std::vector<Response> responses;
+  ResponseSeries series;
   std::vector<Response> largest;
   bool has_grown = false;
   while (!has_grown && std::ssize(largest) < kMaxIntervalCount) {
-    responses = station.measure_responses();
+    const std::vector<Response>& responses = series.emplace_back(station.measure_responses());
     const double amplitude = largest.emplace_back(std::ranges::max(responses, {}, &Response::amplitude)).amplitude;
     has_grown = amplitude > kGrownAmplitudePu || amplitude > kGrownRatio * largest.front().amplitude;
-    if (!has_grown && amplitude <= kDecayedRatio * largest.front().amplitude) return {};
+    if (!has_grown && amplitude <= kDecayedRatio * largest.front().amplitude)
+      return measure_slow_stability(station, std::move(series));
   }
   std::vector<UnitId> units;
-  if (!has_grown && (largest.back().amplitude <= station.get_size().min_amplitude_pu || is_damped(largest))) return {};
+  if (!has_grown && (largest.back().amplitude <= station.get_size().min_amplitude_pu || is_damped(largest)))
+    return measure_slow_stability(station, std::move(series));
+  const std::vector<Response>& responses = series.back();
   for (std::size_t index = 0; index < responses.size(); ++index) {
     if (responses[index].amplitude >= largest.back().amplitude / 2) units.push_back(static_cast<UnitId>(index));
   }

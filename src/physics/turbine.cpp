@@ -8,7 +8,6 @@
 namespace peerex {
 namespace {
 
-constexpr double kLoadingRatePuS = 0.01;
 /// Without a governor: torque per unit of speed deviation. On the grid it acts only on an overspeed beyond the
 /// deadband.
 constexpr double kOverspeedGain = 5;

@@ -6,6 +6,9 @@
 
 namespace peerex {
 
+/// The rate at which a turbine reloads after its unit has synchronised.
+inline constexpr double kLoadingRatePuS = 0.01;
+
 /// HYGOV or IEEEG3: a governor with permanent and temporary droop, a gate servo, and an inelastic water column.
 class HydroGovernor {
  public:

@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <iterator>
+#include <sstream>
+
 #include "campaign/schedule.h"
 #include "checker/accumulation.h"
 #include "checker/findings_format.h"
@@ -9,7 +12,8 @@
 #include "simulator/runner/memory_run.h"
 
 // A long run is checked in windows. Its result must be that of one check of the whole history. The environment
-// variables PEEREX_WINDOW_SEED and PEEREX_WINDOW_RUN_COUNT select other runs.
+// variables PEEREX_WINDOW_SEED, PEEREX_WINDOW_RUN_COUNT and PEEREX_WINDOW_OVERRIDES (KEY=VALUE, separated by spaces)
+// select other runs.
 
 namespace peerex {
 namespace {
@@ -73,6 +77,18 @@ void expect_equal_results(const Scenario& scenario) {
   }
 }
 
+TEST(WindowedVoltageCheck, KnowsThatAFaultBeforeTheWindowIsNegligible) {
+  expect_equal_results(parse_scenario(R"(
+    duration_ms = 60000
+    plant = { unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2 }
+    timing.cycle_us = 4000
+    recorder.sample_rate_hz = 4000
+    regulator = { uel_q0_pu = 0, uel_q1_pu = 0 }
+    event = [{ at_ms = 100, type = "grid_fault", reactance_pu = 1000 },
+             { at_ms = 45000, type = "grid_fault", reactance_pu = 0.2, duration_ms = 50 },
+             { at_ms = 45100, type = "setpoint", target = "u01", value_pu = 0.95 }])"));
+}
+
 struct RunSelection {
   std::string name;
   std::function<bool(const CampaignSchedule&)> is_selected;
@@ -93,6 +109,10 @@ TEST_P(WindowedCheck, EqualsTheWholeCheckOfCampaignRuns) {
       "duration_ms=70000",    "plant.unit_count=2",           "plant.sensors_per_unit=3",   "plant.bridges_per_unit=2",
       "timing.cycle_us=4000", "recorder.sample_rate_hz=4000", "recorder.retention_count=0", "plant.station_count=1"};
   std::ranges::copy(GetParam().overrides, std::back_inserter(overrides));
+  if (const char* const text = std::getenv("PEEREX_WINDOW_OVERRIDES")) {
+    std::istringstream stream(text);
+    overrides.insert(overrides.end(), std::istream_iterator<std::string>(stream), {});
+  }
   const int seed = get_environment_value("PEEREX_WINDOW_SEED", 1);
   int run_count = get_environment_value("PEEREX_WINDOW_RUN_COUNT", 6);
   for (int index = 0; run_count > 0; ++index) {

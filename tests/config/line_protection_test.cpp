@@ -50,5 +50,17 @@ TEST(LineProtection, RefusesAFaultThatWouldReturnAfterTheEnd) {
   EXPECT_THAT(expand_fault("duration_ms = 5000, line = 1"), ElementsAre("100 three_phase for 5000"));
 }
 
+TEST(LineProtection, RefusesAConditionalFaultWhoseLockoutCannotHappen) {
+  const auto parse_fault = [](int reclose_ms) {
+    return parse_scenario(
+        "duration_ms = 2000\nevent = [{at_ms = 100, type = 'setpoint', target = 'u01', value_pu = 1, request_id = 'a'},"
+        "{after_acknowledgement = 'a', at_ms = 5, type = 'grid_fault', reactance_pu = 1, duration_ms = 80, line = 1, "
+        "permanent = true, reclose_ms = " +
+        std::to_string(reclose_ms) + "}]");
+  };
+  EXPECT_THAT([&] { return parse_fault(1900); }, throws_input_error("ends 2065 ms after the acknowledgement"));
+  EXPECT_EQ(parse_fault(1800).events.size(), 5);
+}
+
 }  // namespace
 }  // namespace peerex

@@ -128,7 +128,5 @@ def test_merge_refuses_an_edit_that_the_first_schedule_hides(edit, expected_stat
     assert ("scenario checksum" in result.stderr) == bool(expected_status)
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/bugs/campaign-exciter-overshoots.md")
 def test_campaign_tuning_of_esac8b_survives_its_largest_step():
     run_peerex("campaign", "--seed", 830000, "--first-run", 51, "--runs", 1, "--output", "out")

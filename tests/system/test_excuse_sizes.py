@@ -1,6 +1,7 @@
 """An excuse is proportional to its cause, also in joint control and between the stations of a cascade."""
 
 import json
+import math
 from pathlib import Path
 
 import pytest
@@ -119,3 +120,71 @@ def test_missing_orders_do_not_excuse_an_unstable_regulator(fault):
         event = [{{ at_ms = 10, type = "station_setpoint", mode = "bus_voltage", value_pu = 1.0 }},
                  {{ at_ms = 100, {fault} }}]"""
     assert "undamped_oscillation fail" in list_violations(text, 1)
+
+
+@pytest.mark.parametrize("events", [
+    '{ at_ms = 50, type = "station_setpoint", mode = "bus_voltage", value_pu = 0.995 }, '
+    '{ at_ms = 2000, type = "station_setpoint", mode = "off" }',
+    '{ at_ms = 50, type = "setpoint", target = "u01", mode = "off", value_pu = 0 }'], ids=["hold", "off"])
+@pytest.mark.parametrize("gain, expected_violations", [(10, {"voltage_not_held fail"}), (200, set())])
+def test_held_voltage_is_judged_while_the_source_drifts(events, gain, expected_violations):
+    Path("drift.csv").write_text("time_ms,voltage_pu\n0,1\n30000,0.88\n")
+    text = f"""duration_ms = 40000
+        plant.unit_count = 1
+        grid.profile_file = "{Path("drift.csv").resolve()}"
+        regulator = {{ model = "SEXS", k = {gain}, limiters_enabled = false }}
+        event = [{events}]"""
+    assert list_violations(text, len(expected_violations)) == expected_violations
+
+
+def test_profile_does_not_excuse_noise_in_the_field_voltage():
+    rows = [f"{100 * index},{50 + 0.1 * math.sin(2.1 * index):.5f}\n" for index in range(60)]
+    Path("frequency.csv").write_text("time_ms,frequency_hz\n" + "".join(rows))
+    text = f"""duration_ms = 5000
+        plant.unit_count = 1
+        grid.profile_file = "{Path("frequency.csv").resolve()}"
+        regulator = {{ kpr = 200, tr = 0 }}
+        sensor.noise_rms_pu = 0.001"""
+    assert list_violations(text, 1) == {"undamped_oscillation fail"}
+
+
+@pytest.mark.parametrize("tuning, expected_status", [("kpr = 0, kir = 0.05", 3), ("kpr = 0, kir = 0.005", 3),
+                                                     ("kpr = 2, kir = 0.05", 0)])
+def test_short_run_does_not_pass_a_slow_swing_that_grows(tuning, expected_status):
+    text = f"""duration_ms = 3000
+        plant.unit_count = 1
+        grid.fluctuation_pu = 0
+        regulator = {{ {tuning} }}
+        event = [{{ at_ms = 10, type = "setpoint", target = "u01", mode = "reactive_power", value_pu = 0.05 }}]"""
+    assert list_violations(text, expected_status) == set()
+
+
+def test_end_of_a_reload_does_not_fail_joint_control():
+    text = """duration_ms = 45000
+        plant.unit_count = 1
+        generator.active_power_pu = 0.3
+        event = [{ at_ms = 100, type = "station_setpoint", mode = "bus_voltage", value_pu = 1.0 },
+                 { at_ms = 2000, type = "load_rejection", target = "u01", duration_ms = 500 }]"""
+    assert list_violations(text, 0) == set()
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/bugs/sharing-overshoots-with-negative-droop.md")
+def test_sharing_settles_with_a_negative_droop():
+    text = """duration_ms = 15000
+        plant.unit_count = 3
+        regulator.droop_pu = -0.05
+        event = [{ at_ms = 10, type = "setpoint", target = "u01", value_pu = 1.02 },
+                 { at_ms = 4000, type = "station_setpoint", mode = "bus_voltage", value_pu = 1.0 }]"""
+    run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1)
+
+
+@pytest.mark.parametrize("gain_per_s, expected_status", [(3, 3), (1, 0)])
+def test_short_run_does_not_pass_a_loop_that_is_unstable_between_stations(gain_per_s, expected_status):
+    text = f"""duration_ms = 5000
+        plant.station_count = 2
+        plant.unit_count = 1
+        grid = {{ shared_ratio = 0.5, fluctuation_pu = 0, lines = [{{ r_pu = 0.02, x_pu = 0.3 }}] }}
+        regulator.reactive_power_gain_per_s = {gain_per_s}
+        event = [{{ at_ms = 10, type = "station_setpoint", mode = "reactive_power", value_pu = 0.05 }}]"""
+    assert list_violations(text, expected_status) == set()

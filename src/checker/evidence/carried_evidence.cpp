@@ -76,12 +76,25 @@ void carry_attempts(const UnitEvidence& evidence, CarriedEvidence& carried) {
 
 void carry_record_copies(const UnitEvidence& evidence, CarriedEvidence& carried) {
   const std::vector<ArchiveReport>& reports = evidence.station.archive_reports[evidence.unit];
+  const auto is_kept_copy = [&](const ArchiveReport& report) {
+    return report.row.stage == RecordStage::kComplete && find_wipe_time(evidence.station.faults, report) == kNever;
+  };
   std::set<Cycle> trigger_cycles;
-  for (const ArchiveReport& report : reports) trigger_cycles.insert(report.row.trigger_cycle);
+  std::map<std::pair<Cycle, NodeId>, std::set<NodeId>> archives;
+  for (const ArchiveReport& report : reports) {
+    trigger_cycles.insert(report.row.trigger_cycle);
+    if (is_kept_copy(report)) archives[{report.row.trigger_cycle, report.row.sensor}].insert(report.archive);
+  }
   while (trigger_cycles.size() > kMaxTriggerCount) trigger_cycles.erase(trigger_cycles.begin());
+  // Of the records that lack a copy, the oldest are the first to be late. The carried ones would not show that
+  // retention has expired them.
+  if (evidence.station.plant.recorder.retention_count > 0) archives.clear();
+  for (const auto& [record, holders] : archives) {
+    if (std::ssize(holders) < evidence.station.layout.archive_count && trigger_cycles.size() < 2 * kMaxTriggerCount)
+      trigger_cycles.insert(record.first);
+  }
   std::ranges::copy_if(reports, std::back_inserter(carried.record_copies), [&](const ArchiveReport& report) {
-    return report.row.stage == RecordStage::kComplete && trigger_cycles.contains(report.row.trigger_cycle) &&
-           find_wipe_time(evidence.station.faults, report) == kNever;
+    return trigger_cycles.contains(report.row.trigger_cycle) && is_kept_copy(report);
   });
 }
 

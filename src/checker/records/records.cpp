@@ -1,5 +1,6 @@
 #include <set>
 
+#include "checker/accumulation.h"
 #include "checker/evidence/carried_evidence.h"
 #include "checker/evidence/disk_losses.h"
 #include "checker/promises.h"
@@ -30,6 +31,8 @@ constexpr TimeNs kRingReserveNs = kSecond;
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
 /// Of each unit, the triggers whose awaited records a check hands to the next.
 constexpr std::size_t kMaxAwaitedTriggerCount = 256;
+/// An awaited record with this trigger cycle and the unit's first sensor says that a check had to drop one for good.
+constexpr Cycle kDroppedTriggerCycle = kNoCycle;
 
 using RecordDelay = CarriedEvidence::RecordDelay;
 
@@ -541,19 +544,23 @@ std::map<std::pair<Cycle, NodeId>, TimeNs> read_awaited_limits(const UnitEvidenc
   return limits_ns;
 }
 
-/// Appends `records`, which are in the order of their triggers, and the reports of those triggers to `carried`.
+/// Appends `records`, which are in the order of their triggers, and the reports of those triggers to `carried`. A
+/// trigger that every node has forgotten counts too, because a sensor can find it on its disk.
 void carry_awaited_records(const UnitEvidence& evidence, const UnitTriggers& triggers,
-                           std::span<const CarriedEvidence::AwaitedRecord> records, CarriedEvidence& carried) {
-  const auto is_current = [&](const TriggerKnowledge& knowledge) {
-    return knowledge.interval.end_ns >= evidence.station.window.end_ns;
-  };
+                           std::span<const CarriedEvidence::AwaitedRecord> records, bool has_dropped_record,
+                           CarriedEvidence& carried) {
   std::set<Cycle> cycles;
   for (const CarriedEvidence::AwaitedRecord& record : records) {
-    if (std::ranges::none_of(triggers.at(record.trigger_cycle), is_current)) continue;
-    if (cycles.size() == kMaxAwaitedTriggerCount && !cycles.contains(record.trigger_cycle)) break;
+    if (cycles.size() == kMaxAwaitedTriggerCount && !cycles.contains(record.trigger_cycle)) {
+      has_dropped_record |=
+          evidence.get_cycle_start_ns(record.trigger_cycle) < evidence.station.window.end_ns - kMaxLeadInNs;
+      break;
+    }
     cycles.insert(record.trigger_cycle);
     carried.awaited_records.push_back(record);
   }
+  if (has_dropped_record)
+    carried.awaited_records.push_back({kDroppedTriggerCycle, 0, evidence.get_nodes(NodeRole::kSensor).front()});
   for (const Cycle cycle : cycles) {
     for (const auto& [node, interval, report] : triggers.at(cycle)) {
       carried.trigger_reports.push_back({interval, report, node, evidence.unit});
@@ -624,7 +631,15 @@ std::vector<RecordOutcome> check_records(const UnitEvidence& evidence, UnitAsses
       if (record.reports.empty()) awaited_records.push_back({trigger_cycle, record.time_limit_ns, sensor});
     }
   }
-  if (carried != nullptr) carry_awaited_records(evidence, known_triggers, awaited_records, *carried);
+  const bool has_dropped_record =
+      awaited_limits_ns.contains({kDroppedTriggerCycle, evidence.get_nodes(NodeRole::kSensor).front()});
+  if (carried != nullptr)
+    carry_awaited_records(evidence, known_triggers, awaited_records, has_dropped_record, *carried);
+  if (has_dropped_record) {
+    log.add_open_question(
+        fmt::format("over {} triggers awaited an archive for {:g} s, so not all time limits are judged",
+                    kMaxAwaitedTriggerCount, to_seconds(kMaxLeadInNs)));
+  }
   assessment.metrics.records_complete = std::ranges::count(outcomes, RecordStage::kComplete, &RecordOutcome::stage);
   assessment.metrics.records_lost = std::ranges::count(outcomes, RecordStage::kLost, &RecordOutcome::stage);
   assessment.metrics.records_pending = std::ranges::count(outcomes, RecordStage::kTriggered, &RecordOutcome::stage);

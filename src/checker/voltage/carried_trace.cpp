@@ -71,11 +71,13 @@ void carry_machine_trace(const UnitEvidence& evidence, const StationDisturbances
                                   .setpoint_version = setpoint.version,
                                   .setpoint_pu = setpoint.value_pu,
                                   .setpoint_mode = setpoint.mode,
+                                  .held_uncertainty_pu = held_voltage.uncertainty_pu,
                                   .unequal_heat_ns = is_heat_known ? trace.unequal_heat_ns : kNever,
                                   .twin_lost_ns = trace.twin_lost_ns,
                                   .displacement = trace.final_displacement,
                                   .allowance = allowance,
-                                  .held_voltage = held_voltage});
+                                  .held_pu = held_voltage.held_pu,
+                                  .limited_error_pu = held_voltage.limited_error_pu});
   const auto add_episodes = [&](Kind kind, const std::vector<Episode>& episodes) {
     for (const auto& [interval, max_value] :
          std::span(episodes).last(std::min(std::ssize(episodes), kMaxIntervalCount)))

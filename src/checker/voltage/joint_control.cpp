@@ -63,7 +63,8 @@ void JointControlFindings::judge_held_voltages(UnitId unit) {
     held_voltages_[unit].push_back(judge_held_voltage(station_.plant.units[unit].regulator,
                                                       samples_[unit][index > 0 ? index - 1 : 0], samples_[unit][index],
                                                       intervals_[index].is_displaced, state));
-    if (earlier != nullptr && is_earlier_sample(station_, index)) state = earlier->held_voltage;
+    if (earlier != nullptr && is_earlier_sample(station_, index))
+      state = {earlier->held_pu, earlier->limited_error_pu, earlier->held_uncertainty_pu};
     if (get_sample_interval(station_, index).get_duration_ns() == kWidthIntervalNs) held_states_[unit] = state;
   }
 }

@@ -6,6 +6,7 @@
 #include "checker/promises.h"
 #include "checker/voltage/carried_trace.h"
 #include "config/unit_ids.h"
+#include "physics/turbine.h"
 
 namespace peerex {
 namespace {
@@ -23,6 +24,22 @@ constexpr double kNegligibleBabbleRatio = 0.1;
 int find_range_end(const RegulatorConfig& regulator, double value_pu, double margin_pu) {
   if (value_pu > regulator.setpoint_max_pu - margin_pu) return 1;
   return value_pu < regulator.setpoint_min_pu + margin_pu ? -1 : 0;
+}
+
+/// Returns the size of the disturbance if the turbine's reload ends with the last of `samples`, and otherwise 0. A
+/// stabiliser answers that corner of the power like the one at the closing of the breaker.
+double measure_reload_end_pu(std::span<const JointSample> samples) {
+  constexpr std::size_t kHalfSecondCount = kSecond / 2 / kWidthIntervalNs;
+  constexpr std::size_t kRampHalfSecondCount = 6;
+  if (samples.size() <= (kRampHalfSecondCount + 1) * kHalfSecondCount) return 0;
+  const auto get_power_pu = [&](std::size_t half_second_count) {
+    return samples[samples.size() - 1 - half_second_count * kHalfSecondCount].active_power_pu;
+  };
+  if (get_power_pu(0) - get_power_pu(1) > 0.75 * kLoadingRatePuS / 2) return 0;
+  for (std::size_t count = 1; count < kRampHalfSecondCount; count += 2) {
+    if (std::abs(get_power_pu(count) - get_power_pu(count + 2) - kLoadingRatePuS) > kLoadingRatePuS / 2) return 0;
+  }
+  return kPowerWeight * (get_power_pu(1) - get_power_pu(kRampHalfSecondCount + 1));
 }
 
 /// Returns when faults lose every frame from `sender` to `receiver`.
@@ -84,6 +101,7 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
   const IntervalSet own_faults = evidence.beyond_premise.widen(0, kControlLossSettlingNs);
   const double decay_factor = compute_decay_factor(kWidthIntervalNs, kDecayTimeS);
   double own_width_pu = 0;
+  double reload_end_pu = 0;
   auto change = trace.setpoints.begin();
   for (std::size_t index = 0; index < samples.size(); ++index) {
     JointSample& sample = samples[index];
@@ -101,6 +119,7 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
       add_to_mean(sample.voltage_pu, voltage_pu);
       add_to_mean(sample.reference_pu,
                   row.twin_stopped == 0 ? row.reference_pu + voltage_pu - row.voltage_pu : voltage_pu);
+      add_to_mean(sample.active_power_pu, row.active_power_pu);
       add_to_mean(sample.reactive_power_pu, row.reactive_power_pu);
       add_to_mean(sample.bus_voltage_pu, std::abs(bus_pu));
       add_to_mean(sample.bus_reactive_power_pu, (bus_pu * std::conj(current_pu)).imag());
@@ -112,6 +131,10 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
     sample.setpoint = change->setpoint;
     own_width_pu = std::max<double>(own_width_pu * decay_factor, trace.own_widths_pu[index]);
     sample.own_width_pu = own_width_pu;
+    if (config.regulator.stabiliser.enabled)
+      reload_end_pu =
+          std::max(reload_end_pu * decay_factor, measure_reload_end_pu(std::span(samples).first(index + 1)));
+    sample.allowance_pu = std::max(sample.allowance_pu, reload_end_pu);
     sample.remote_change_pu = disturbances.get_remote_change_pu(own_interval.start_ns);
     sample.has_own_faults = own_faults.overlaps(interval);
     sample.has_no_order = is_joint(sample.setpoint.mode) && !orders.overlaps(interval) && !sample.has_own_faults;

@@ -16,7 +16,8 @@ struct JointSample {
   /// These two are on the far side of the transformer.
   double bus_voltage_pu = 0;
   double bus_reactive_power_pu = 0;
-  /// The largest result of DisturbanceAllowance.
+  double active_power_pu = 0;
+  /// The largest result of DisturbanceAllowance, or what is left of the end of a reload if that is larger.
   double allowance_pu = 0;
   /// What is left of the setpoint changes outside joint control: MachineTrace::own_widths_pu, with kDecayTimeS.
   double own_width_pu = 0;

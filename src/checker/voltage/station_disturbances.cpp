@@ -344,6 +344,8 @@ DisturbanceAllowance::DisturbanceAllowance(const StationEvidence& station, const
       minimum_pu_(
           station.plant.grid.fluctuation_period_ms < kMinRejectedPeriodMs ? 2 * station.plant.grid.fluctuation_pu : 0),
       allowance_pu_(station.window.start_ns > 0 ? kUnknownAllowancePu : 0),
+      profile_(station.run.get_scenario().grid_profile.get()),
+      fluctuation_period_ns_(from_ms(station.plant.grid.fluctuation_period_ms)),
       source_cursor_(station.run.get_scenario()),
       earlier_state_(find_trace_state(station, unit)) {
   if (station.carried != nullptr && unit < station.carried->voltage_states.size())
@@ -417,7 +419,18 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
   const double event_pu = std::max((allowance_pu_ - fluctuation_part_pu_) * decay_factor_ + gain_pu, floor_pu);
   allowance_pu_ = std::max({allowance_pu_ * decay_factor_ + gain_pu, floor_pu, minimum_pu_});
   fluctuation_part_pu_ = allowance_pu_ - event_pu;
-  return allowance_pu_ + (row.breaker_closed != 0 ? profile_pu : 0);
+  profile_part_pu_ = row.breaker_closed != 0 ? profile_pu : 0;
+  return allowance_pu_ + profile_part_pu_;
+}
+
+TimeNs DisturbanceAllowance::get_max_fast_swing_ns(TimeNs time_ns) const {
+  const TimeNs max_swing_ns = std::min(OscillationDetector::kMaxSwingNs, fluctuation_period_ns_ / 4);
+  if (profile_ == nullptr) return max_swing_ns;
+  // A profile reverses only at a row, and a series of swings needs this many reversals.
+  constexpr std::ptrdiff_t kReversalCount = 2 * OscillationDetector::kPeriodCount;
+  const auto next = std::ranges::upper_bound(profile_->rows, time_ns, {}, &GridProfileRow::time_ns);
+  if (next - profile_->rows.begin() < kReversalCount) return max_swing_ns;
+  return std::min(max_swing_ns, (time_ns - (next - kReversalCount)->time_ns) / (2 * kReversalCount));
 }
 
 }  // namespace peerex

@@ -109,8 +109,10 @@ class DisturbanceAllowance {
 
   /// Takes consecutive rows. Returns the allowance for this one, in pu of terminal voltage.
   double add_row(TimeNs time_ns, const MachineObservation& row);
-  /// Returns the part of the last row's allowance that only grid.fluctuation_pu accounts for.
-  [[nodiscard]] double get_fluctuation_part_pu() const { return fluctuation_part_pu_; }
+  /// Returns the part of the last row's allowance that only grid.fluctuation_pu or the profile accounts for.
+  [[nodiscard]] double get_fluctuation_part_pu() const { return fluctuation_part_pu_ + profile_part_pu_; }
+  /// Returns the longest swing at `time_ns` that is twice as fast as any that those can cause.
+  [[nodiscard]] TimeNs get_max_fast_swing_ns(TimeNs time_ns) const;
   /// Returns the last row's speed against the grid's frequency.
   [[nodiscard]] double get_slip_pu() const { return slip_pu_; }
   /// What the allowance has gained since the present grid fault began, which can be before the first row.
@@ -128,6 +130,9 @@ class DisturbanceAllowance {
   double minimum_pu_;
   double allowance_pu_;
   double fluctuation_part_pu_ = 0;
+  double profile_part_pu_ = 0;
+  const GridProfile* profile_;
+  TimeNs fluctuation_period_ns_;
   double fault_gain_pu_ = 0;
   std::vector<Episode> failures_;
   std::size_t segment_index_ = 0;

@@ -28,10 +28,12 @@ struct AllowanceState {
 };
 
 struct HeldVoltageState {
-  /// NaN until an undisturbed interval has shown the voltage that the unit holds.
+  /// NaN until an interval has shown the voltage that the unit holds.
   double held_pu = NAN;
   /// What is left of the largest error that a limiter caused.
   double limited_error_pu = 0;
+  /// The allowance of that interval, until an undisturbed one has replaced held_pu.
+  float uncertainty_pu = 0;
 };
 
 struct TraceState {
@@ -42,14 +44,16 @@ struct TraceState {
   std::uint64_t setpoint_version = 0;
   double setpoint_pu = 0;
   ControlMode setpoint_mode = ControlMode::kVoltage;
-  std::array<std::uint8_t, 7> padding{};
+  std::array<std::uint8_t, 3> padding{};
+  /// This and the last two members are the HeldVoltageState at the end of the last whole kWidthIntervalNs.
+  float held_uncertainty_pu = 0;
   /// See MachineTrace.
   TimeNs unequal_heat_ns = kNever;
   TimeNs twin_lost_ns = kNever;
   DisplacementState displacement;
   AllowanceState allowance;
-  /// At the end of the last whole kWidthIntervalNs.
-  HeldVoltageState held_voltage;
+  double held_pu = NAN;
+  double limited_error_pu = 0;
 };
 
 /// An element of one of the interval sets of a MachineTrace.

@@ -326,15 +326,15 @@ class VoltageChecker {
                     OscillationDetector::kPeriodCount, cause);
   }
 
-  /// Returns the last swing of an undamped series. A fluctuation of the grid excuses none that is twice as fast as its
-  /// own.
+  /// Returns the last swing of an undamped series. A fluctuation or a profile of the grid excuses none that is twice as
+  /// fast as its own.
   std::optional<double> track_field_swings(TimeNs time_ns, double field_voltage_pu, double allowance_pu) {
     const double min_swing_pu = kMinFieldVoltageSwingPu + kFieldVoltagePerVoltage * allowance_pu;
     const std::optional<double> swing_pu =
         state_.field_voltage_oscillation.add_sample(time_ns, field_voltage_pu, min_swing_pu);
     const std::optional<double> fast_swing_pu = fast_field_oscillation_.add_sample(
         time_ns, field_voltage_pu, min_swing_pu - kFieldVoltagePerVoltage * allowance_.get_fluctuation_part_pu(),
-        max_fast_swing_ns_);
+        allowance_.get_max_fast_swing_ns(time_ns));
     return swing_pu ? swing_pu : fast_swing_pu;
   }
 
@@ -393,8 +393,6 @@ class VoltageChecker {
   OscillationDetector free_voltage_oscillation_;
   OscillationDetector free_speed_oscillation_;
   OscillationDetector fast_field_oscillation_;
-  TimeNs max_fast_swing_ns_ =
-      std::min(OscillationDetector::kMaxSwingNs, from_ms(evidence_.station.plant.grid.fluctuation_period_ms / 4));
   RecentSpan voltage_span_;
   RecentSpan twin_span_;
   double previous_allowance_pu_ = 0;

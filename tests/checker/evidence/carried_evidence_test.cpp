@@ -411,6 +411,51 @@ TEST(CarriedEvidence, FindsARecordThatStallsAfterTheLongestLeadIn) {
   }
 }
 
+/// `node` reports the trigger, and then that no archive stores its records.
+void add_unarchived_trigger(SyntheticRun& run, const char* node, Cycle trigger_cycle) {
+  const auto trigger_ms = static_cast<double>(trigger_cycle);
+  run.add_row(node, trigger_ms + 1, RecordObservation{trigger_cycle});
+  for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+    run.add_row(node, trigger_ms + 1.5,
+                RecordObservation{.trigger_cycle = trigger_cycle,
+                                  .sensor = run.get_id(sensor),
+                                  .stage = RecordStage::kLost,
+                                  .reason = RecordLossReason::kNotArchived});
+  }
+}
+
+TEST(CarriedEvidence, FindsAStalledRecordWhoseTriggerEveryNodeHadForgotten) {
+  LateRecordRun run(R"(event = [{at_ms = 10, type = 'pause', target = 'archive*', duration_ms = 122990},
+                                {at_ms = 5000, type = 'crash', target = 'u01.c1', duration_ms = 10}])");
+  add_unarchived_trigger(run, "u01.c1", 100);
+  run.add_row("u01.s1", 122'500, RecordObservation{100});
+  expect_record_violations(run, {122'000, 124'000, 126'000}, {"records stalled fail"});
+}
+
+TEST(CarriedEvidence, LeavesTheRecordsUndecidedIfMoreTriggersAreAwaitedThanCarried) {
+  for (const int trigger_count : {256, 257}) {
+    LateRecordRun run("event = [{at_ms = 10, type = 'pause', target = 'archive*'}]");
+    for (int index = 0; index < trigger_count; ++index) add_unarchived_trigger(run, "u01.c1", 100 + 2 * index);
+    EXPECT_EQ(run.check_windows().get_promise(Promise::kRecords).verdict,
+              trigger_count == 256 ? Verdict::kPass : Verdict::kUndecided);
+  }
+}
+
+TEST(CarriedEvidence, KeepsARecordThatLacksACopyBehindManyNewerTriggers) {
+  LongRun run("event = [{at_ms = 10, type = 'pause', target = 'archive2', duration_ms = 42990}]");
+  for (int index = 0; index < 258; ++index) {
+    const int trigger_cycle = 100 + 2 * index;
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+      run.add_complete_record("archive1", sensor, trigger_cycle, trigger_cycle + 50);
+      if (index > 0) run.add_complete_record("archive2", sensor, trigger_cycle, 43'500);
+    }
+  }
+  const CheckResult result = check_in_windows(run, {22'000, 42'000});
+  EXPECT_THAT(
+      result.carried->record_copies,
+      testing::Contains(testing::Field(&ArchiveReport::row, testing::Field(&RecordObservation::trigger_cycle, 100))));
+}
+
 TEST(CarriedEvidence, FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn) {
   SyntheticRun run(R"(event = [
       {at_ms = 10, type = 'disk_fault', target = 'archive*', mode = 'slow', delay_us = 1000, duration_ms = 122990},
