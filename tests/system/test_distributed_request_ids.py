@@ -7,7 +7,9 @@ from urllib.request import Request
 from uuid import uuid4
 
 import pytest
-from distributed_plant import SHARES, prepare_hosts
+from audit_clients import Client
+from distributed_clients import advance_plant, wait_for_redundancy
+from distributed_plant import SHARES, SHARES_WITHOUT_RACKS, TIMEOUT_S, prepare_hosts
 from program import wait_until
 from running_plant import OPENER
 
@@ -42,3 +44,24 @@ def test_retry_of_a_request_that_a_failover_interrupted_does_not_replace_a_newer
         else:
             wait_until(lambda: write_setpoint("first", 1.002).get("result") == "acknowledged", 60)
         wait_until(lambda: send_request("u01").get("value_pu") == (1.004 if has_newer_setpoint else 1.002), 60)
+
+
+@pytest.mark.parametrize(("cut_name", "gateway_index"), [("b", 0), ("a", 1)])
+def test_host_without_a_majority_reports_an_unknown_attempt_to_another_host(cut_name, gateway_index):
+    def connect_client(name):
+        return Client(f"{hosts.addresses[name]}:{hosts.http_port + gateway_index}", hosts.read_token("a"))
+
+    def write_setpoint():
+        return connect_client("c").send_request(path, {"value_pu": 0.995})[0] == 200
+
+    path, request = "units/u01/setpoint", {"value_pu": 1.005, "request_id": "shift"}
+    with prepare_hosts(SHARES_WITHOUT_RACKS) as hosts:
+        hosts.start_hosts(*"abc")
+        wait_for_redundancy(hosts)
+        hosts.proxy.isolated_hosts = {cut_name}
+        wait_until(lambda: connect_client(cut_name).send_request("status")[0] == 503, TIMEOUT_S)
+        wait_until(write_setpoint, TIMEOUT_S)
+        assert connect_client(cut_name).send_request(path, request)[0] == 504
+        advance_plant(hosts, 100, "c")
+        wait_until(write_setpoint, TIMEOUT_S)
+        assert connect_client("c").send_request(path, request)[0] == 504
