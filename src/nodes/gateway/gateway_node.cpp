@@ -128,7 +128,8 @@ bool GatewayNode::enqueue_request(const ClientRequest& request, bool is_valid, s
   }
   // A later setpoint of another unit can be below a version that leads plant time.
   const auto named_cycle = static_cast<Cycle>(named_version.value_or(0) / kVersionsPerCycle);
-  if (request.kind == AttemptKind::kRetry && named_cycle > get_version_cycle().value_or(0) + kMaxVersionClockSkewCycles)
+  if (request.kind == AttemptKind::kRetry &&
+      named_cycle > wrap_version_cycle(get_version_cycle().value_or(0)) + kMaxVersionClockSkewCycles)
     named_version.reset();
   if (!queue.add_request(request, now_, is_valid, wait_cycles, highest_version,
                          named_version.value_or(RequestQueue::kUnknownVersion)))
@@ -184,7 +185,8 @@ void GatewayNode::send_polls() {
 
 std::uint64_t GatewayNode::get_version_limit(UnitId unit, std::int64_t wait_cycles) {
   const Cycle missed_cycle_count = std::max<Cycle>(wait_cycles - 1, 0);
-  const Cycle cycle = get_version_cycle().value_or(0) - missed_cycle_count - kMaxVersionClockSkewCycles;
+  const Cycle cycle =
+      wrap_version_cycle(get_version_cycle().value_or(0)) - missed_cycle_count - kMaxVersionClockSkewCycles;
   const auto time_version = static_cast<std::uint64_t>(std::max<Cycle>(cycle, 0) * kVersionsPerCycle);
   if (unit >= queues_.size()) return time_version;
   return std::max(missed_cycle_count > 0 ? earlier_versions_[unit] : get_version_store().get_version(unit),

@@ -13,8 +13,10 @@ namespace {
 
 using IdState = RequestIdTracker::IdState;
 
-/// These leave half of their ranges for counting, whatever the clocks say. Versions stay below 2^53.
-constexpr std::uint64_t kMaxTimeVersion = std::uint64_t{1} << 52;
+constexpr Cycle kFirstWrappedCycle = Cycle{1} << 47;
+constexpr Cycle kWrapPeriodCycles = Cycle{1} << 46;
+/// These leave at least a quarter of their ranges for counting, whatever the clocks say. Versions stay below 2^53.
+constexpr std::uint64_t kMaxTimeVersion = (kFirstWrappedCycle + kWrapPeriodCycles) * kVersionsPerCycle;
 constexpr std::uint64_t kMaxTimeRound = std::uint64_t{1} << (kRoundBitCount - 1);
 constexpr std::uint64_t kMaxVersionSkip = std::uint64_t{1} << 24;
 /// So many requests begin in one cycle that their versions do not run ahead of plant time.
@@ -99,13 +101,17 @@ Cycle find_version_cycle(const ReplyHistory::Reading& reading, const RequestQueu
 Cycle find_max_version_cycle(std::int64_t overtake_time, Cycle version_cycle,
                              const RequestQueue::StepContext& context) {
   if (overtake_time == kNever) return kNever;
-  return context.version_cycle.value_or(version_cycle) - (context.now - overtake_time) - 1;
+  return wrap_version_cycle(context.version_cycle.value_or(version_cycle)) - (context.now - overtake_time) - 1;
 }
 
 /// Returns by how much a sync outlasts the one that the constant terms of the timeouts cover.
 int get_excess_sync_cycles(const TimingConfig& timing) { return std::max(get_sync_cycles(timing) - 2, 0); }
 
 }  // namespace
+
+Cycle wrap_version_cycle(Cycle cycle) {
+  return cycle < kFirstWrappedCycle ? cycle : kFirstWrappedCycle + cycle % kWrapPeriodCycles;
+}
 
 bool may_have_been_valid(const ClientRequest& request, const PlantConfig& plant) {
   return plant.has_used_disks && may_be_retry(request.kind) &&
@@ -283,9 +289,10 @@ std::optional<ClientReply> RequestQueue::advance_attempt(Attempt& attempt, const
     const bool is_read = request.kind == AttemptKind::kRead;
     if (!reading || (is_read && !reading->are_all_driving)) return std::nullopt;
     if (attempt.phase == Phase::kReading) {
-      const Cycle version_cycle = find_version_cycle(*reading, context);
+      const Cycle version_cycle = wrap_version_cycle(find_version_cycle(*reading, context));
       // The other gateway's time base is one of these two.
-      const Cycle arrival_cycle = std::min(version_cycle, reading->cycle) - (now - attempt.arrival_time);
+      const Cycle arrival_cycle =
+          std::min(version_cycle, wrap_version_cycle(reading->cycle)) - (now - attempt.arrival_time);
       attempt.is_superseded = attempt.was_paused && is_recent_peer_version(reading->setpoint.version, arrival_cycle);
       const std::uint64_t highest_version = std::max(reading->highest_version, attempt.known_version);
       const Cycle max_cycle = find_max_version_cycle(attempt.overtake_time, version_cycle, context);

@@ -196,6 +196,10 @@ class RequestQueue {
   ReplyHistory replies_;
 };
 
+/// Returns the cycle that a version from `cycle` names. It is `cycle` up to 2^47, and then repeats with a period of
+/// 2^46, so that versions follow time and stay below 2^53.
+[[nodiscard]] Cycle wrap_version_cycle(Cycle cycle);
+
 /// Returns whether an earlier run, with other limits, can have applied an attempt of `request`.
 [[nodiscard]] bool may_have_been_valid(const ClientRequest& request, const PlantConfig& plant);
 
