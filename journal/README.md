@@ -132,6 +132,7 @@ named after its symptom. An entry that another names without a directory is in o
 - [A running cascade](running-cascade.md)
 - [When a waiting request is too late](order-of-requests.md)
 - [Who writes the audit log](audit-writer.md)
+- [Which audit entries the log keeps](audit-retention.md)
 - [Damage to the audit log](audit-damage.md)
 - [One commit point for a change of a directory](directory-changes.md)
 - [The commit point of a return to a snapshot](snapshot-return-commit.md)

@@ -166,7 +166,7 @@ Each reader was a model that had not written the change.
 | The independent check owes a gateway's lookup no acknowledgement | Agreed | Kept |
 | A checker test's plant can now reach its reactive power; a sweep's last point is just before the end | Agreed | Kept |
 | An IEC 104 execution has 400 cycles for its reply, not 100 | Agreed: it follows from the protocol | Kept, as a cost |
-| `may_expire_by_other_request` excuses the expiry of a declared station request | Wider than its cause: on used disks, and after the first window, it excuses every one. It concerns progress only | **Open.** Bound it by the version that the id names |
+| `may_expire_by_other_request` excuses the expiry of a declared station request | Wider than its cause: on used disks, and after the first window, it excuses every one. It concerns progress only | Bounded by the request whose version the id names, if the evidence has that and it is in a station's mode. An older version still excuses the expiry |
 | A known bug's timing-dependent script is skipped after any error | Objected: it can rot | It now fails on an import or name error, and in its control. Other exceptions still skip, because a slow machine causes them too |
 
 ## Tests and allowances that followed a failing run

@@ -11,7 +11,8 @@ after the pause.
 **Fix.** A request that has waited in a pause of 10 cycles or more gets no new version if the other gateway has written a setpoint
 since it arrived. The version's cycle shows that, so the rule needs no wall time and replays exactly.
 
-**Remaining limit.** Below speed 0.01, a pause of 1 s is shorter than 10 cycles, and than the time that any request takes.
+**Below speed 0.01,** a pause of 1 s is shorter than 10 cycles. Below about 0.15, a short isolation or a queue had the same effect. [A notice](../order-of-requests.md#writes-that-are-already-in-a-gateway) now covers these:
+`Setpoints.OvertakenRequestDoesNotReplaceTheLaterOneAfterAnyPauseOrDelay` and `test_write_that_waits_in_the_gateway_of_a_slow_plant_does_not_replace_a_later_one`.
 
 **Cost.** Such a request is `refused` or `unknown` with the reason `timeout`, even if its client is still waiting.
 
