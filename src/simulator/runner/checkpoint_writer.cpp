@@ -34,6 +34,13 @@ void write_inputs(const RunOptions& options) {
 
 }  // namespace
 
+std::chrono::nanoseconds compute_checkpoint_interval(const CheckpointOptions& options, std::chrono::nanoseconds stall,
+                                                     std::chrono::nanoseconds write) {
+  return std::min<std::chrono::nanoseconds>(
+      options.max_wall_interval,
+      std::max<std::chrono::nanoseconds>({kMinInterval, kIntervalsPerStall * stall, kIntervalsPerWrite * write}));
+}
+
 CheckpointWriter::CheckpointWriter(const RunOptions& options, const NetworkMonitor& network_monitor,
                                    const HistoryChecker* checker, const RestorePoint* start)
     : options_(options),
@@ -65,10 +72,8 @@ void CheckpointWriter::advance(SimulationControl& control, bool is_last) {
 bool CheckpointWriter::is_due(TimeNs time_ns) const {
   if (const std::optional<TimeNs> interval_ns = options_.checkpoints.interval_ns)
     return time_ns / *interval_ns > last_time_ns_ / *interval_ns;
-  const auto interval = std::max<Clock::duration>(
-      {kMinInterval, kIntervalsPerStall * stall_duration_, kIntervalsPerWrite * write_duration_});
-  return !is_writing_ &&
-         Clock::now() - last_end_time_ >= std::min<Clock::duration>(interval, options_.checkpoints.max_wall_interval);
+  return !is_writing_ && Clock::now() - last_end_time_ >=
+                             compute_checkpoint_interval(options_.checkpoints, stall_duration_, write_duration_);
 }
 
 void CheckpointWriter::save_checkpoint(SimulationControl& control) {

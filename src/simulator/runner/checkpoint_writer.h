@@ -7,6 +7,11 @@
 
 namespace peerex {
 
+/// Returns the default wall time until the next checkpoint, from the last one's `stall` of the plant and its `write`.
+[[nodiscard]] std::chrono::nanoseconds compute_checkpoint_interval(const CheckpointOptions& options,
+                                                                   std::chrono::nanoseconds stall,
+                                                                   std::chrono::nanoseconds write);
+
 /// Saves a station's checkpoints while it runs, and keeps the history that the newest two need.
 class CheckpointWriter {
  public:
