@@ -14,4 +14,4 @@ One line is recognised by its tabs and by the absence of control characters, so 
 
 **What failed.** The first layout had three lines, with 8 KiB of padding in the middle one. A block that touched that line made all 8 KiB count as damage, and the test that zeroes a block at each offset found the other users removed. Eight lines of 1 KiB bound the damage of a block to 6.3 KiB.
 
-Truncation or deletion of the newest file of a stopped plant leaves no damage to see, and is not found.
+Truncation or deletion of the newest file of a stopped plant leaves no damage to see. [A mark for each revoked token](bugs/shortened-audit-file-revives-removed-user.md) covers that.

@@ -6,6 +6,7 @@
 #include "core/resource_limits.h"
 #include "core/state_archive.h"
 #include "operator/audit/audit_permissions.h"
+#include "operator/audit/revoked_tokens.h"
 
 namespace peerex {
 namespace {
@@ -87,6 +88,38 @@ void AuditLog::open_files() {
   if (text_.empty()) text_ = state_.format_header();
   if (const AuditRetention retention = get_retention(); retention.has_copies())
     text_ += retention.find_missing_copies(read_audit_segment(directory_, segment_number_ - 1), text_);
+  if (!is_replicated()) remove_revoked_users();
+}
+
+void AuditLog::remove_revoked_users() {
+  const nlohmann::json users = state_.get_users();
+  for (const auto& [name, user] : users.items()) {
+    if (!is_token_marked(directory_, user.at("token_hash"))) continue;
+    print_diagnostic("peerex: the audit log has lost its end, with the removal of the user {}, who stays removed\n",
+                     name);
+    const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
+    const std::string line = format_audit_line({{"id", state_.get_last_id() + 1},
+                                                {"unix_ms", unix_time / std::chrono::milliseconds(1)},
+                                                {"action", "user_remove"},
+                                                {"target", name},
+                                                {"old_value", user.at("role")},
+                                                {"result", "applied"},
+                                                {"reason", "the log had lost this removal"}},
+                                               {{"users", {{name, nullptr}}}}, kRemovalBytes);
+    state_.apply_lines(line);
+    text_ += line;
+  }
+}
+
+void AuditLog::revoke_token(std::string token_hash) {
+  if (is_replicated()) return;
+  call_when_durable([directory = directory_, token_hash = std::move(token_hash)](const std::string& write_error) {
+    try {
+      if (write_error.empty()) mark_revoked_token(directory, token_hash);
+    } catch (const std::system_error& error) {
+      print_diagnostic("peerex: warning: only the audit log has the removal of a user: {}\n", error.what());
+    }
+  });
 }
 
 AuditWriter& AuditLog::get_writer() {

@@ -32,6 +32,9 @@ class AuditLog {
   [[nodiscard]] bool has_room();
   /// See AuditWriter::call_when_durable().
   void call_when_durable(AuditWriter::Callback callback);
+  /// Call it after the lines that remove a user. Once they are durable, a log that is not replicated also marks the
+  /// token outside its files; see revoked_tokens.h.
+  void revoke_token(std::string token_hash);
   /// Makes every line durable. Returns a sentence on the entries that are not, or an empty string.
   [[nodiscard]] std::string sync_lines();
 
@@ -58,6 +61,8 @@ class AuditLog {
 
  private:
   void open_files();
+  /// Logs again each removal that the files have lost.
+  void remove_revoked_users();
   AuditWriter& get_writer();
   /// Waits for a disk that is only slow.
   [[nodiscard]] bool is_buffer_below(std::size_t segment_count);

@@ -66,6 +66,7 @@ void change_user(AuditLog& log, const json& request, json entry) {
     log.append_entry(entry);
     throw;
   }
+  const std::string old_token_hash = is_addition ? "" : users[name].at("token_hash");
   json patch;
   patch["users"][name] =
       is_addition
@@ -75,6 +76,7 @@ void change_user(AuditLog& log, const json& request, json entry) {
   const std::size_t padding_size = is_addition ? 0 : kRemovalBytes / kRemovalLineCount;
   for (std::size_t index = 0; index < (is_addition ? 2 : kRemovalLineCount); ++index)
     entry["id"] = log.append_entry(entry, patch, padding_size);
+  if (!is_addition) log.revoke_token(old_token_hash);
 }
 
 }  // namespace peerex

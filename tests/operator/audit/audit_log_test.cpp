@@ -62,6 +62,21 @@ class AuditLogTest : public testing::Test {
   PlantDirectory directory_{root_.get_path()};
 };
 
+TEST_F(AuditLogTest, RemovalOutlastsTheLossOfTheEndOfTheLog) {
+  const std::filesystem::path path = get_audit_segment_path(directory_, 1);
+  std::optional<AuditLog> log(std::in_place, directory_);
+  for (const char* name : {"ann", "bob"}) add_user(*log, name);
+  const std::size_t size = read_file(path).find_last_of('\n') + 1;
+  remove_user(*log, "ann");
+  log.reset();
+  resize_file(path, size);
+  EXPECT_EQ(log.emplace(directory_).sync_lines(), "");
+  AuditState state;
+  state.read_changes(directory_);
+  EXPECT_FALSE(find_user(state, "ann"));
+  EXPECT_TRUE(find_user(state, "bob"));
+}
+
 TEST_F(AuditLogTest, JoinsEachResultWithItsAttemptAcrossSegments) {
   AuditLog log(directory_, {200, 100});
   for (int id = 1; id <= 20; ++id) {
