@@ -54,6 +54,9 @@ def send_http(plant: Gateways, attempt: Attempt) -> Attempt:
     status, text = plant.send_request(GATEWAYS.index(attempt.gateway), f"units/{attempt.unit}/setpoint", body,
                                       REPLY_TIMEOUT_S)
     reply = json.loads(text)
+    # The port's limit refuses a request before it knows whether that has an id.
+    if (status, reply.get("result"), reply.get("reason")) == (503, "unknown", "overloaded"):
+        return replace(attempt, result="unknown", reason="overloaded")
     if (status not in HTTP_RESULTS or reply.get("result", "refused") != HTTP_RESULTS[status]
             or (status == 503 and attempt.request_id)):
         raise ValueError(f"undocumented reply to {attempt}: status {status}, body {reply}")
