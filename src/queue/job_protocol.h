@@ -51,7 +51,9 @@ struct WorkerStatus {
   std::string limit_error;
   int limit_error_generation = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerStatus, worker, job_count, refusal, limit_error, limit_error_generation)
+// A worker of an earlier release sends its refusal with fewer members.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerStatus, worker, job_count, refusal, limit_error,
+                                                limit_error_generation)
 
 struct TaskHeader {
   int index = 0;

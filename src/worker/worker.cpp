@@ -93,8 +93,13 @@ class Worker {
   };
 
   [[nodiscard]] bool is_idle_timeout_over() {
-    if (std::ranges::any_of(jobs_, [](const auto& entry) { return !entry.second.tasks.empty(); }))
-      busy_time_ = Clock::now();
+    // Results that wait for an absent server do not keep the worker for ever.
+    const auto is_busy = [](const auto& entry) {
+      const Job& job = entry.second;
+      return job.count_running_tasks() > 0 ||
+             (!job.tasks.empty() && Clock::now() < job.announcement_time + kJobRetentionTime);
+    };
+    if (std::ranges::any_of(jobs_, is_busy)) busy_time_ = Clock::now();
     return options_.idle_timeout_s && Clock::now() > busy_time_ + std::chrono::seconds(*options_.idle_timeout_s);
   }
 

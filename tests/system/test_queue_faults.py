@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from program import run_peerex, wait_until
 from test_workers import (ENDLESS_SWEEP, SHORT_SWEEP, cluster, read_document, read_results,  # noqa: F401
-                          receive_result, run_manual_script, wait_for_log)
+                          receive_result, run_manual_script, wait_for_log, wait_for_result)
 
 LONG_SWEEP = ("sweep", "scenario.toml", "--set", "duration_ms=3e6", "--vary", "seed=1")
 PROFILE_SWEEP = ("sweep", "scenario.toml", "--vary", "grid.profile_file=first.csv,second.csv", "--vary", "seed=1:12:1")
@@ -172,11 +172,16 @@ def test_a_task_stays_unfinished_after_ten_workers_have_ended_with_it(queue):
 def test_a_worker_keeps_its_job_through_an_outage_of_over_a_minute(queue):
     queue.server.start_process()
     client = queue.start_client("peerex.job.*.results")
-    queue.start_worker("worker")
     queue.start_command("submitter.log", *ENDLESS_SWEEP, *queue.queue, "--output", "out")
+    worker = queue.start_worker("worker")
     receive_result(client)
+    # It always has one of its tasks.
+    timed_worker = queue.start_worker("timed", "--idle-timeout-s", 10, job_count=2)
+    wait_for_result(client, worker)
+    wait_for_result(client, timed_worker)
     queue.server.kill_process()
     time.sleep(62)
+    assert timed_worker.wait(120) == 0
     queue.server.start_process()
     receive_result(queue.start_client("peerex.job.*.results"))
     assert "no longer announced" not in Path("worker.log").read_text()
@@ -236,3 +241,12 @@ def test_no_pull_depends_on_the_servers_count_of_messages(queue):
     queue.start_worker("worker")
     run_peerex(*SHORT_SWEEP, *queue.queue, "--output", "out")
     assert json.loads(client.receive_message(".tasks")[1])["expires"] > 0
+
+
+def test_a_submitter_prints_the_refusal_of_an_earlier_releases_worker(queue):
+    queue.server.start_process()
+    client = queue.start_client("peerex.jobs")
+    queue.start_command("submitter.log", *SHORT_SWEEP, *queue.queue, "--output", "out")
+    job = json.loads(client.receive_message("peerex.jobs")[1])
+    client.send_message(f"peerex.status.{job['id']}", b'{"worker": "old", "job_count": 1, "refusal": "it is 0.4.0"}')
+    wait_for_log("submitter.log", "worker old refuses the job: it is 0.4.0")
