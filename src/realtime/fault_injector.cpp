@@ -106,10 +106,11 @@ void FaultInjector::handle_reply(const ClientReply& reply) {
   if (!request_id) return;
   const TimeNs now_ns = get_time_ns();
   // The timeline releases the events in the order in which they were added.
-  timeline_.handle_acknowledgement(*request_id, now_ns, [&](Event& event) {
+  const TimeNs min_time_ns = now_ns + kReleaseLeadCycleCount * context_.cycle_ns;
+  timeline_.handle_acknowledgement(*request_id, now_ns, min_time_ns, [&](Event& event) {
     const std::size_t event_index = waiting_events_.extract(waiting_events_.lower_bound(*request_id)).mapped();
     if (!is_sent_as_signal(event.type) && event.type != EventType::kSetpoint) {
-      event.start_ns = std::max(event.start_ns, now_ns + kReleaseLeadCycleCount * context_.cycle_ns);
+      event.start_ns = std::max(event.start_ns, min_time_ns);
     }
     hosts_.release_event({event_index, event.start_ns});
   });

@@ -1,6 +1,7 @@
 """Unbalanced faults in records and verdicts, reclosing, and the ride-through test."""
 
 import cmath
+import csv
 import json
 import math
 import struct
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 from background import compute_inprocess_digest, read_report
 from program import run_peerex, write_scenario
+from running_plant import start_plant
 
 UNIT = "plant = { unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2 }\n"
 SAMPLES_PER_PERIOD = 256
@@ -99,3 +101,38 @@ def test_ride_through_needs_a_rising_curve():
     curve = "grid.ride_through=[{time_ms=0,voltage_pu=0.5},{time_ms=100,voltage_pu=0.2}]"
     assert "may fall" in run_peerex(*command, "--set", curve, expected_status=2).stderr
     assert not Path("out").exists()
+
+
+def assert_line_opens_when_fault_ends(run_directory):
+    rows = csv.DictReader(run_peerex("export", run_directory, "events").stdout.splitlines())
+    times_us = {(row["type"], row["active"]): float(row["time_us"]) for row in rows}
+    assert times_us["line_trip", "1"] == times_us["grid_fault", "0"]
+    assert times_us["line_trip", "1"] - times_us["grid_fault", "1"] == pytest.approx(20_000, abs=0.01)
+
+
+def test_line_opens_at_the_end_of_an_injected_fault():
+    with start_plant(write_scenario(UNIT), "--jobs", 1) as plant:
+        start_ms = plant.inject_fault("grid_fault", "reactance_pu=5", "duration_ms=20", "line=1", "reclose_ms=20")
+        plant.wait_for_time(start_ms + 3000)
+        plant.run_command("down")
+    assert_line_opens_when_fault_ends("plant")
+
+
+def test_line_opens_at_the_end_of_a_fault_after_an_acknowledgement():
+    scenario = write_scenario("duration_ms = 4000\n" + UNIT + """
+        [[event]]
+        at_ms = 100
+        type = "setpoint"
+        target = "u01"
+        value_pu = 1.001
+        request_id = "step"
+        [[event]]
+        at_ms = 0
+        after_acknowledgement = "step"
+        type = "grid_fault"
+        reactance_pu = 5
+        duration_ms = 20
+        line = 1
+        reclose_ms = 20""")
+    run_peerex("run", scenario, "--output", "run", *INPROCESS)
+    assert_line_opens_when_fault_ends("run")

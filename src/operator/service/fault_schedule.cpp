@@ -150,7 +150,9 @@ json FaultSchedule::add_faults(SimulationControl& control, std::vector<Event> ev
   // One delay keeps the intervals between the events, such as a line's fault and its trip.
   TimeNs delay_ns = 0;
   for (const Event& event : events) {
-    if (is_announced(event)) delay_ns = std::max(delay_ns, cascade_->get_lead_ns() - event.start_ns);
+    if (event.type == EventType::kSetpoint) continue;
+    const TimeNs lead_ns = is_announced(event) ? cascade_->get_lead_ns() : control.find_injection_time_ns() - time_ns;
+    delay_ns = std::max(delay_ns, lead_ns - event.start_ns);
   }
   for (Event& event : events) {
     event.start_ns += time_ns + delay_ns;

@@ -267,10 +267,9 @@ void EventInjector::release_evidence() {
       if (reply != nullptr) operators_.add_reply(*reply, evidence.release_ns);
       const std::optional<std::string> request_id = reply ? clients_.handle_reply(*reply) : std::nullopt;
       if (!request_id) continue;
-      timeline_.handle_acknowledgement(*request_id, evidence.release_ns, [&](Event& event) {
-        if (!is_grid_event(event.type)) return;
-        event.start_ns = std::max(event.start_ns, plant_.physics.get_earliest_event_time_ns(evidence.release_ns));
-        plant_.physics.get_physics().schedule_event(event);
+      const TimeNs min_grid_time_ns = plant_.physics.get_earliest_event_time_ns(evidence.release_ns);
+      timeline_.handle_acknowledgement(*request_id, evidence.release_ns, min_grid_time_ns, [&](const Event& event) {
+        if (is_grid_event(event.type)) plant_.physics.get_physics().schedule_event(event);
       });
     }
   }

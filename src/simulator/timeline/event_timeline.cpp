@@ -28,13 +28,19 @@ void EventTimeline::end_event(std::uint32_t event_index, TimeNs end_ns) {
   transitions_.insert({end_ns, false, event_index});
 }
 
-void EventTimeline::handle_acknowledgement(const std::string& request_id, TimeNs time_ns,
+void EventTimeline::handle_acknowledgement(const std::string& request_id, TimeNs time_ns, TimeNs min_grid_time_ns,
                                            const std::function<void(Event&)>& prepare) {
   const auto [first, last] = waiting_events_.equal_range(request_id);
+  TimeNs grid_delay_ns = 0;
+  for (auto entry = first; entry != last; ++entry) {
+    const Event& event = events_.at(entry->second);
+    if (is_grid_event(event.type)) grid_delay_ns = std::max(grid_delay_ns, min_grid_time_ns - time_ns - event.start_ns);
+  }
   for (auto entry = first; entry != last; ++entry) {
     Event& event = events_.at(entry->second);
     event.start_ns += time_ns;
     event.after_acknowledgement.clear();
+    if (is_grid_event(event.type)) event.start_ns += grid_delay_ns;
     prepare(event);
     schedule_transitions(entry->second);
   }

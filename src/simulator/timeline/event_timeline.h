@@ -36,9 +36,10 @@ class EventTimeline {
   /// The events that have not ended, by index.
   [[nodiscard]] const std::map<std::uint32_t, Event>& get_events() const { return events_; }
 
-  /// Schedules the events that wait for the acknowledgement of `request_id`. `prepare` receives each with its absolute
-  /// start time, which it may postpone.
-  void handle_acknowledgement(const std::string& request_id, TimeNs time_ns,
+  /// Schedules the events that wait for the acknowledgement of `request_id`. If a grid event would start before
+  /// `min_grid_time_ns`, one delay postpones all grid events, which keeps the intervals between them. `prepare`
+  /// receives each event with its absolute start time, which it may postpone.
+  void handle_acknowledgement(const std::string& request_id, TimeNs time_ns, TimeNs min_grid_time_ns,
                               const std::function<void(Event&)>& prepare);
 
   [[nodiscard]] bool is_waiting_for_acknowledgement() const { return !waiting_events_.empty(); }
