@@ -170,8 +170,32 @@ def test_station_whose_events_have_left_the_replay_still_knows_the_faults_of_ano
     assert tomllib.loads(Path("plant/replay.toml").read_text())["duration_ms"] < fault_ms
 
 
-@pytest.mark.parametrize("victim", ["launcher", "station"])
-def test_kill_ends_every_process_and_loses_no_acknowledged_setpoint(victim):
+def test_other_station_outlasts_a_killed_one_and_keeps_its_verdict_and_replay():
+    with start_cascade(*TWO_STATIONS) as (cascade, first, second):
+        second.run_command("setpoint", "u01", 0.998)
+        process_ids = read_process_table(second.directory).values()
+        # The kill usually precedes the start of the last event, which the other station has been told of.
+        second.run_command("fault", "line_trip", "line=2", "duration_ms=100")
+        second.run_command("fault", "grid_voltage", "value_pu=1.002")
+        os.kill(read_process_table("plant")["s2"], signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_alive, process_ids)))
+        first.wait_for_time(first.read_status()["plant_ms"] + 300)
+        first.run_command("setpoint", "u01", 1.001)
+        assert "its simulator was killed" in cascade.run_command("down", expected_status=3).stdout
+    report = read_report("plant")
+    assert report["verdict"] == report["stations"]["s2"]["verdict"] == "no_verdict"
+    assert report["stations"]["s1"]["verdict"] in EXIT_STATUSES
+    run_peerex("check", "plant", expected_status=3)
+    run_peerex("run", "plant/replay.toml", "--output", "replay", "--runtime", "inprocess", expected_status=3)
+    assert read_report("replay")["stations"]["s1"]["digest"] == report["stations"]["s1"]["digest"]
+    assert read_report("replay")["digest"] == report["digest"]
+
+    with start_cascade() as (cascade, first, second):
+        assert [first.read_setpoint(), second.read_setpoint()] == [1.001, 0.998]
+        check_replay(stop_cascade(cascade, first, 100))
+
+
+def test_kill_ends_every_process_and_loses_no_acknowledged_setpoint():
     with start_cascade(*TWO_STATIONS) as (cascade, first, second):
         first.run_command("setpoint", "u01", 1.003)
         second.run_command("setpoint", "u01", 0.998)
@@ -179,7 +203,7 @@ def test_kill_ends_every_process_and_loses_no_acknowledged_setpoint(victim):
         process_ids = [cascade.process_id]
         for plant in (cascade, first, second):
             process_ids += read_process_table(plant.directory).values()
-        os.kill(cascade.process_id if victim == "launcher" else read_process_table("plant")["s2"], signal.SIGKILL)
+        os.kill(cascade.process_id, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_alive, process_ids)))
         assert "no verdict" in cascade.run_command("down", expected_status=3).stdout
         assert "was killed" in run_peerex("check", "plant", expected_status=3).stderr

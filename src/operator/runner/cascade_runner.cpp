@@ -209,16 +209,25 @@ std::vector<int> CascadeRunner::supervise_stations(const std::vector<pid_t>& pro
       int status = 0;
       if (statuses[station] != kRunning || waitpid(process_ids[station], &status, WNOHANG) <= 0) continue;
       statuses[station] = WIFEXITED(status) ? WEXITSTATUS(status) : kFailureStatus;
-      // The other stations end with this process.
+      if (statuses[station] != kInvalidInputStatus && statuses[station] < kFailureStatus) continue;
       const std::string name = get_station_name(station);
-      if (statuses[station] == kInvalidInputStatus) throw InputError("station {} cannot start", name);
-      if (statuses[station] >= kFailureStatus) {
-        throw std::runtime_error(fmt::format("the simulator of station {} {}, so the cascade ends without a verdict",
-                                             name, WIFEXITED(status) ? "has failed" : "was killed"));
-      }
+      const std::string cause = WIFEXITED(status) ? "its simulator has failed" : "its simulator was killed";
+      // After an error, the other stations end with this process.
+      if (!is_ready && statuses[station] == kInvalidInputStatus) throw InputError("station {} cannot start", name);
+      if (!is_ready) throw std::runtime_error(fmt::format("station {} cannot start: {}", name, cause));
+      record_loss(station, cause);
+      statuses[station] = get_exit_status(Verdict::kNoVerdict);
     }
   }
   return statuses;
+}
+
+void CascadeRunner::record_loss(int station, const std::string& cause) {
+  const TimeNs time_ns = link_.mark_lost(station) * get_exchange_interval_ns(scenario_.plant);
+  scenario_.station_losses_ns[station] = time_ns;
+  loss_causes_[station] = cause;
+  print_diagnostic("peerex: station {} is lost at {} ms until the next `up`: {}\n", get_station_name(station),
+                   to_ms(time_ns), cause);
 }
 
 void CascadeRunner::serve_requests() {
@@ -245,12 +254,23 @@ void CascadeRunner::serve_requests() {
 std::string CascadeRunner::write_results(double wall_s) const {
   std::vector<Scenario> replays;
   std::vector<StationSummary> summaries;
-  for (const PlantDirectory& station : station_directories_) {
+  replays.reserve(station_directories_.size());
+  for (const PlantDirectory& station : station_directories_)
     replays.push_back(parse_scenario(read_file(station.get_path() / "replay.toml")));
-    summaries.emplace_back(read_station_summary(station.get_path()))["local"] = true;
+  const Scenario replay = merge_station_replays(scenario_, std::move(replays));
+  for (int station = 0; station < std::ssize(station_directories_); ++station) {
+    if (const auto cause = loss_causes_.find(station); cause != loss_causes_.end()) {
+      const double time_ms = to_ms(replay.station_losses_ns.at(station));
+      summaries.push_back(summarize_unjudged_station(scenario_.plant.get_station(station),
+                                                     fmt::format("lost at {} ms: {}", time_ms, cause->second)));
+      summaries.back()["lost_at_ms"] = time_ms;
+    } else {
+      summaries.push_back(read_station_summary(station_directories_[station].get_path()));
+    }
+    summaries.back()["local"] = true;
   }
   const std::filesystem::path& path = front_end_.directory.get_path();
-  write_cascade_replay(path, merge_station_replays(scenario_, replays));
+  write_cascade_replay(path, replay);
   write_station_summaries(path, summaries, wall_s);
   const CascadeReport report(path, std::move(summaries), wall_s);
   report.write_files();

@@ -3,6 +3,11 @@
 #include "core/error.h"
 
 namespace peerex {
+namespace {
+
+constexpr std::chrono::milliseconds kLossPollInterval{50};
+
+}  // namespace
 
 CascadeLink::CascadeLink(int station_count)
     : memory_(sizeof(State) + station_count * sizeof(Station)),
@@ -23,9 +28,16 @@ void CascadeLink::exchange_injections(int station, const StationInjection& own,
   for (int index = 0; index < std::ssize(stations_); ++index) {
     const Station& other = stations_[index];
     // No station is further behind.
-    while (other.exchange_count == required_count - 1) wait_on_futex(other.exchange_count, required_count - 1);
-    if (!is_first) injections[index] = other.injections[(exchange - 1) % kSlotCount];
+    while (!other.is_lost && other.exchange_count == required_count - 1)
+      wait_on_futex(other.exchange_count, required_count - 1, kLossPollInterval);
+    if (other.is_lost && other.exchange_count == required_count - 1) ended_stations_.set(index);
+    if (!is_first && !ended_stations_[index]) injections[index] = other.injections[(exchange - 1) % kSlotCount];
   }
+}
+
+std::int64_t CascadeLink::mark_lost(int station) {
+  stations_[station].is_lost = true;
+  return stations_[station].exchange_count;
 }
 
 void CascadeLink::add_notice(int station, const GridNotice& notice) {

@@ -27,13 +27,16 @@ struct GridNotice {
 };
 
 /// The memory that the processes of a running cascade share. Construct it before they fork. A station that waits here
-/// for one that has died waits without limit, so their parent must end all of them.
+/// for one that has died waits until their parent calls mark_lost().
 class CascadeLink {
  public:
   explicit CascadeLink(int station_count);
 
   /// The InjectionExchange of `station`. Exchange 0 waits for all stations, so that their pacing starts together.
   void exchange_injections(int station, const StationInjection& own, std::span<StationInjection> injections);
+
+  /// For a station whose process has ended. The others keep its last injection. Returns how many it has published.
+  std::int64_t mark_lost(int station);
 
   /// Only `station` may call it. A station that has passed a later exchange of that station can read the notice.
   void add_notice(int station, const GridNotice& notice);
@@ -61,6 +64,7 @@ class CascadeLink {
   struct Station {
     /// Wraps around.
     FutexWord exchange_count;
+    std::atomic<bool> is_lost;
     std::array<StationInjection, kSlotCount> injections;
     std::atomic<std::uint64_t> notice_count;
     std::array<GridNotice, kMaxNoticeCount> notices;
@@ -77,6 +81,8 @@ class CascadeLink {
   std::span<Station> stations_;
   /// Whether this process has passed exchange 0.
   bool has_started_ = false;
+  /// The lost stations whose last injection this process has read.
+  StationSet ended_stations_;
 };
 
 }  // namespace peerex
