@@ -8,6 +8,6 @@
 **Fix.** While it waits for a node, a rack checks whether its host stops, the executor's session has ended or the epoch has risen. It then kills its nodes without a reply, and can join again. The executor ends the session
 of a rack that stalls, so no new timeout is needed.
 
-**What is left.** A host still waits without limit for a hung node of its own replica, as a plant on one machine does.
+A hung node of a host's own replica, or of a plant on one machine, has [its own entry](hung-process-stops-its-plant.md).
 
 **Test.** `test_rack_with_a_hung_node_rejoins_and_exits`, with a node that hangs before it loads its state or runs its first step. Both cases hung before.

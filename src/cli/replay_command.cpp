@@ -37,7 +37,6 @@ class ReplayCommand : public Subcommand {
     RunOptions options = RunArguments().get_run_options();
     options.output_directory = output_directory_;
     options.existing_run = force_ ? ExistingRun::kReplace : ExistingRun::kRefuse;
-    // In one process, a plug-in's failure in a controller would end the simulator.
     options.runtime = parse_enum<Runtime>(runtime_).value_or(scenario.plugin_checksums.empty() ? Runtime::kInprocess
                                                                                                : Runtime::kLockstep);
     options.job_count = job_count_;

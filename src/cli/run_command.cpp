@@ -13,6 +13,7 @@
 #include "core/error.h"
 #include "core/heap.h"
 #include "core/stop_signal.h"
+#include "executor/movable/movable_executor.h"
 #include "operator/runner/initial_state.h"
 #include "plugin/library.h"
 #include "realtime/realtime.h"
@@ -28,6 +29,19 @@ constexpr TimeNs kCascadeCheckpointIntervalNs = 30 * kSecond;
 
 TimeNs get_end_ns(const Scenario& scenario, const RunOptions& options) {
   return options.replay ? options.replay->window.end_ns : scenario.duration_ns;
+}
+
+/// A plug-in's failure must end only its node, so its controllers have processes in the runtime `inprocess` too.
+RunOptions isolate_plugins(const Scenario& scenario, RunOptions options) {
+  if (options.runtime != Runtime::kInprocess || scenario.plugin_checksums.empty()) return options;
+  options.simulation.create_executor = [](const HostEnvironment& environment, const WorkerAssignment& assignment) {
+    const PlantConfig& plant = environment.plant;
+    return std::make_unique<MovableExecutor>(environment, assignment, Transport::kSharedMemory, [&](NodeId node) {
+      return plant.layout.get_role(node) == NodeRole::kController &&
+             !plant.units[plant.layout.get_unit(node)].regulator.plugin.empty();
+    });
+  };
+  return options;
 }
 
 CheckResult run_with_progress(const Scenario& scenario, RunOptions options, HostNetwork* network) {
@@ -61,7 +75,8 @@ class RunCommand : public Subcommand {
   int run_command() override try {
     const Scenario scenario = arguments_.load_scenario();
     RunOptions options = arguments_.get_run_options();
-    if (options.runtime == Runtime::kInprocess) reserve_huge_pages(std::size_t{1} << 30);
+    if (options.runtime == Runtime::kInprocess && scenario.plugin_checksums.empty())
+      reserve_huge_pages(std::size_t{1} << 30);
     set_checkpoint_options(scenario, options);
     if (is_resumed_ && !prepare_resume(scenario, options)) {
       print_diagnostic("peerex: the run in {} has finished already\n", options.output_directory.string());
@@ -180,7 +195,7 @@ int run_stations(const Scenario& scenario, const RunOptions& options, HostNetwor
                  const std::string& run_description, bool is_local_host) {
   std::optional<ProgressBar> progress(std::in_place, to_ms(get_end_ns(scenario, options)), "plant ms",
                                       kFirstProgressLineS);
-  const HostOutcome outcome = run_host_share(scenario, options,
+  const HostOutcome outcome = run_host_share(scenario, isolate_plugins(scenario, options),
                                              {network, run_description, isatty(STDOUT_FILENO) != 0,
                                               [&](TimeNs time_ns) { progress->set_progress(to_ms(time_ns)); }});
   progress.reset();
@@ -195,7 +210,7 @@ int run_and_report(const Scenario& scenario, const RunOptions& options, HostNetw
 CheckResult run_and_report_result(const Scenario& scenario, const RunOptions& options, HostNetwork* network) {
   const auto start_time = std::chrono::steady_clock::now();
   double wall_s = 0;
-  RunOptions reporting_options = options;
+  RunOptions reporting_options = isolate_plugins(scenario, options);
   reporting_options.on_result = [&](const CheckResult& result) {
     wall_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
     write_reports(options.output_directory, result, wall_s, options.job_count);

@@ -1,18 +1,21 @@
 #include "plugin/child_worker.h"
 
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "core/error.h"
+#include "core/hung_process.h"
 #include "core/parent_link.h"
 #include "plugin/guarded_call.h"
 
 namespace peerex {
 namespace {
+
+constexpr int kReplyPollIntervalMs = 100;
 
 bool send_byte(int socket) { return TEMP_FAILURE_RETRY(send(socket, "", 1, MSG_NOSIGNAL)) == 1; }
 
@@ -21,11 +24,22 @@ bool receive_byte(int socket) {
   return TEMP_FAILURE_RETRY(recv(socket, &byte, 1, 0)) == 1;
 }
 
+/// Returns false if the process hangs.
+bool wait_for_reply(int socket, pid_t process_id) {
+  HangDetector detector;
+  pollfd request{socket, POLLIN};
+  while (poll(&request, 1, kReplyPollIntervalMs) <= 0) {
+    if (detector.is_hung(process_id)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool ChildWorker::run_work() {
   if (process_id_ == 0) start_child();
-  if (send_byte(socket_.get()) && receive_byte(socket_.get())) return true;
+  if (send_byte(socket_.get()) && wait_for_reply(socket_.get(), process_id_) && receive_byte(socket_.get()))
+    return true;
   stop_child();
   return false;
 }
@@ -45,7 +59,7 @@ void ChildWorker::start_child() {
 void ChildWorker::stop_child() {
   if (process_id_ == 0) return;
   kill(process_id_, SIGKILL);
-  TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
+  reap_killed_child(process_id_);
   process_id_ = 0;
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "core/shared_memory.h"
@@ -32,7 +33,8 @@ void copy_text(std::string_view text, std::array<char, kSize>& destination) {
 }  // namespace
 
 void create_plugin_failure_log() {
-  if (!memory) memory.emplace(sizeof(FailureLog));
+  static std::once_flag flag;
+  std::call_once(flag, [] { memory.emplace(sizeof(FailureLog)); });
 }
 
 void add_plugin_failure(std::string_view caller_name, std::string_view cause, PluginFailure failure) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <pthread.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,6 +33,21 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 
 /// In the order of PluginFailure, from kSigsegv on.
 constexpr std::array kCrashSignals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
+
+std::atomic<const PluginLibrary*>* plugin_marker = nullptr;
+
+thread_local bool is_watchdog_thread = false;
+
+void store_plugin_marker(const PluginLibrary* library) {
+  if (plugin_marker != nullptr) *plugin_marker = library;
+}
+
+/// Returns kNone for a signal that is no crash.
+PluginFailure get_signal_failure(int signal) {
+  const auto entry = std::ranges::find(kCrashSignals, signal);
+  if (entry == kCrashSignals.end()) return PluginFailure::kNone;
+  return static_cast<PluginFailure>(static_cast<int>(PluginFailure::kSigsegv) + (entry - kCrashSignals.begin()));
+}
 
 [[noreturn]] void end_process(int status) {
   while (true) syscall(SYS_exit_group, status);
@@ -82,6 +98,7 @@ class Watchdog {
   }
 
   void poll_calls(const std::stop_token& stop_token) const {
+    is_watchdog_thread = true;
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stop_condition;
@@ -126,19 +143,22 @@ thread_local std::unique_ptr<Watchdog, WatchdogDeleter> own_watchdog;
 
 /// Returns only if this thread is not in a plug-in.
 void fail_own_call(PluginFailure failure) {
-  if (own_watchdog && own_watchdog->is_watching_this_thread()) own_watchdog->fail_call(failure);
+  if (is_watchdog_thread) store_plugin_marker(nullptr);
+  if (!own_watchdog || !own_watchdog->is_watching_this_thread()) return;
+  own_watchdog->fail_call(failure);
+  store_plugin_marker(nullptr);
 }
 
 void handle_crash_signal(int signal) {
-  const auto index = std::ranges::find(kCrashSignals, signal) - kCrashSignals.begin();
-  fail_own_call(static_cast<PluginFailure>(static_cast<int>(PluginFailure::kSigsegv) + index));
+  fail_own_call(get_signal_failure(signal));
   std::signal(signal, SIG_DFL);
   raise(signal);
 }
 
-Watchdog& get_watchdog() {
+Watchdog& get_watchdog(const PluginLibrary& library) {
   if (own_watchdog) return *own_watchdog;
   own_watchdog.reset(new Watchdog);
+  store_plugin_marker(&library);
   struct sigaction action {};
   action.sa_handler = handle_crash_signal;
   action.sa_flags = SA_ONSTACK;
@@ -153,10 +173,9 @@ void invoke_function(const PluginLibrary& library, PluginCall& call) noexcept {
   call.command = library.step(&call.input, call.state.data());
 }
 
-}  // namespace
-
-void report_plugin_failure(const PluginLibrary& library, std::string_view caller_name, PluginFailure failure,
-                           std::string_view detail) {
+/// Async-signal-safe.
+void log_plugin_failure(const PluginLibrary& library, std::string_view caller_name, PluginFailure failure,
+                        std::string_view detail) {
   fmt::basic_memory_buffer<char, PATH_MAX> text;
   fmt::format_to(std::back_inserter(text), "peerex: {}: ", caller_name);
   const std::size_t cause_index = text.size();
@@ -167,11 +186,28 @@ void report_plugin_failure(const PluginLibrary& library, std::string_view caller
   add_plugin_failure(caller_name, std::string_view(text.data(), text.size()).substr(cause_index), failure);
   text.push_back('\n');
   std::ignore = write(STDERR_FILENO, text.data(), text.size());
+}
+
+}  // namespace
+
+void report_plugin_failure(const PluginLibrary& library, std::string_view caller_name, PluginFailure failure,
+                           std::string_view detail) {
+  log_plugin_failure(library, caller_name, failure, detail);
+  store_plugin_marker(nullptr);
   end_process(kPluginFailureStatus);
 }
 
+void set_plugin_marker(std::atomic<const PluginLibrary*>& marker) { plugin_marker = &marker; }
+
+bool log_plugin_termination(const PluginLibrary& library, std::string_view caller_name, int wait_status) {
+  const PluginFailure failure =
+      WIFEXITED(wait_status) ? PluginFailure::kExit : get_signal_failure(WTERMSIG(wait_status));
+  if (failure != PluginFailure::kNone) log_plugin_failure(library, caller_name, failure, {});
+  return failure != PluginFailure::kNone;
+}
+
 void call_plugin(const PluginLibrary& library, std::string_view caller_name, PluginCall& call) {
-  Watchdog& watchdog = get_watchdog();
+  Watchdog& watchdog = get_watchdog(library);
   // A rounding mode that the plug-in sets must not reach the simulator's arithmetic.
   femode_t floating_point_mode;
   fegetmode(&floating_point_mode);
@@ -191,7 +227,10 @@ void call_plugin(const PluginLibrary& library, std::string_view caller_name, Plu
   }
 }
 
-void discard_inherited_watchdog() { std::ignore = own_watchdog.release(); }
+void discard_inherited_watchdog() {
+  std::ignore = own_watchdog.release();
+  plugin_marker = nullptr;
+}
 
 }  // namespace peerex
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <string_view>
 
 #include "core/plugin_failure.h"
@@ -29,6 +30,15 @@ struct PluginCall {
 /// Calls the plug-in in this thread. If it crashes, hangs, calls exit() or gives an invalid result, calls
 /// report_plugin_failure().
 void call_plugin(const PluginLibrary& library, std::string_view caller_name, PluginCall& call);
+
+/// For a child process with one thread of its own. Its first call of a plug-in stores the library in `marker`, which is
+/// in memory that the parent shares. The marker is cleared if that thread or its watchdog ends the process, so a
+/// process that ends with the marker set has failed in a thread or a signal handler of the plug-in.
+void set_plugin_marker(std::atomic<const PluginLibrary*>& marker);
+
+/// For the parent of such a process. Logs the failure like report_plugin_failure(), and returns true, if `wait_status`
+/// is that of a crash or an exit.
+[[nodiscard]] bool log_plugin_termination(const PluginLibrary& library, std::string_view caller_name, int wait_status);
 
 /// Call it after fork() if the forking thread may have called a plug-in, because its watchdog is not inherited.
 void discard_inherited_watchdog();

@@ -7,12 +7,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cfenv>
 #include <csignal>
 #include <cstring>
 #include <map>
 #include <set>
 
+#include "config/table_writer.h"
 #include "config/text_input.h"
 #include "core/error.h"
 #include "core/file.h"
@@ -189,6 +191,23 @@ void record_plugin_checksums(Scenario& scenario) {
     entries.insert(fmt::format("{} {}", library.checksum, library.path));
   }
   scenario.plugin_checksums.assign(entries.begin(), entries.end());
+}
+
+std::string replace_plugin_paths(std::string text) {
+  const std::size_t newline_index = text.find("\nplugin_checksums = ");
+  if (newline_index == std::string::npos) return text;
+  const std::size_t line_index = newline_index + 1;
+  const toml::table line = toml::parse(text.substr(line_index, text.find('\n', line_index) - line_index));
+  const toml::array* const entries = line["plugin_checksums"].as_array();
+  if (entries == nullptr) return text;
+  for (const toml::node& node : *entries) {
+    const std::string entry = node.value_or("");
+    if (entry.find(' ') != kChecksumLength) continue;
+    const std::string checksum = format_toml_string(entry.substr(0, kChecksumLength));
+    boost::replace_all(text, format_toml_string(entry), checksum);
+    boost::replace_all(text, "= " + format_toml_string(entry.substr(kChecksumLength + 1)), "= " + checksum);
+  }
+  return text;
 }
 
 std::string list_loaded_checksums() {

@@ -42,6 +42,10 @@ void load_received_plugin(const std::filesystem::path& path, std::string_view co
 /// checksum that the scenario has for its path.
 void record_plugin_checksums(Scenario& scenario);
 
+/// Returns a text of format_scenario() with each plug-in's checksum in place of its path, so that it does not change
+/// when the library is moved. Throws toml::parse_error if its plugin_checksums are damaged.
+[[nodiscard]] std::string replace_plugin_paths(std::string text);
+
 /// Returns the checksums of all loaded libraries.
 [[nodiscard]] std::string list_loaded_checksums();
 

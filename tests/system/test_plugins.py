@@ -122,6 +122,27 @@ def test_failure_crashes_only_its_own_node(fault, cause):
     assert read_report()["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout
 
 
+@pytest.mark.parametrize("fault, cause", [
+    ("abort()", "crashed with SIGABRT"), ("overflow_stack(0)", "crashed with SIGSEGV"), ("exit(0)", "called exit()")])
+def test_failure_in_a_thread_of_the_plugin_crashes_only_its_own_node(fault, cause):
+    build_plugin(FAULTY, CONDITION=f'{AFTER_STEP} && is_process("peerex:u01.c2")', FAULT="run_faulty_thread()",
+                 THREAD_FAULT=fault)
+    run_step()
+    [crash] = [event for event in read_report()["events"] if event["type"] == "crash"]
+    assert crash["target"] == "u01.c2" and f"law.so {cause}" in crash["cause"]
+    assert read_report()["digest"] in run_peerex("run", "run/replay.toml", "--output", "replay").stdout
+
+
+def test_crash_of_a_controller_outside_its_plugin_gives_no_verdict():
+    build_plugin(EXAMPLE)
+    pause = '[[event]]\nat_ms = 5\ntype = "pause"\ntarget = "u01.c2"\nduration_ms = 3000\n'
+    scenario = write_scenario("duration_ms = 4000\n" + PLANT + pause + MARKER_EVENT)
+    with start_peerex("run", scenario, "--allow-plugins", "--output", "run", "--speed", 0.5) as launcher:
+        # A paused node is between two steps.
+        os.kill(wait_for_marker("run")["u01.c2"], signal.SIGSEGV)
+        assert "ended with SIGSEGV" in wait_for_exit(launcher, 3)
+
+
 @pytest.mark.parametrize("fault", [CRASH, "for (;;)"])
 def test_simulator_outlives_a_failure_of_every_controller_and_the_twin(fault):
     build_plugin(FAULTY, CONDITION="input->voltage_pu < 0.9", FAULT=fault)
@@ -196,9 +217,15 @@ def test_rounding_mode_of_a_plugin_does_not_reach_the_simulator():
 @pytest.mark.parametrize(
     "fault, cause", [(CRASH, "crashed with SIGSEGV"), ("_Exit(0)", "called exit()"), ("quick_exit(0)", "called exit()")]
 )
-def test_failure_in_one_process_gives_no_verdict(fault, cause):
+def test_failure_has_the_same_report_in_both_runtimes(fault, cause):
     build_plugin(FAULTY, CONDITION=AFTER_STEP, FAULT=fault)
-    assert f"law.so {cause}" in run_step("--runtime", "inprocess", expected_status=3).stderr
+    digests = set()
+    for runtime in ["inprocess", "lockstep"]:
+        run_step("--runtime", runtime, expected_status=1)
+        causes = [event["cause"] for event in read_report()["events"] if event["type"] == "crash"]
+        assert len(causes) == 4 and all(f"law.so {cause}" in text for text in causes)
+        digests.add(read_report()["digest"])
+    assert len(digests) == 1
 
 
 def test_replay_refuses_a_changed_library():

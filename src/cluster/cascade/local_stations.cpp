@@ -48,9 +48,9 @@ LocalStations::LocalStations(const Scenario& scenario, const RunOptions& options
   const bool has_node_table = stations_.size() == 1 || std::ranges::count(placement.station_hosts, self) == 0;
   SupervisorOptions supervision{
       .process_table_path = options.output_directory / (has_node_table ? kRecoveryDirectory : "") / "processes.json",
-      .run_child = [this](std::size_t index, std::uint64_t argument) {
-        run_child(static_cast<int>(index), argument != 0);
-      }};
+      .run_child = [this](std::size_t index,
+                          std::uint64_t argument) { run_child(static_cast<int>(index), argument != 0); },
+      .children_have_threads = true};
   for (int station = 0; station < std::ssize(stations_); ++station)
     supervision.children.push_back({get_station_name(station)});
   supervisor_.emplace(supervision);
@@ -154,6 +154,7 @@ std::string LocalStations::find_process_failure(int station) {
   const ChildState state = supervisor_->get_state(station);
   if (state == ChildState::kKilled) return "its simulator was killed";
   if (state == ChildState::kFailed) return "its simulator failed";
+  if (stations_[station].hang_detector.is_hung(supervisor_->get_process_id(station))) return "its simulator hung";
   Clock::time_point& running_time = stations_[station].running_time;
   const Clock::time_point now = Clock::now();
   if (state == ChildState::kRunning) running_time = now;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cluster/cascade/station_run.h"
+#include "core/hung_process.h"
 #include "executor/process/process_supervisor.h"
 
 namespace peerex {
@@ -33,7 +34,7 @@ class LocalStations {
   /// Returns once the station writes nothing any more.
   void stop_station(int station);
   /// Returns at most one output of each station, after a few milliseconds at most. Stops a station after its last
-  /// output, and one whose process has been stopped for the failure timeout.
+  /// output, and one whose process has been stopped for the failure timeout, or held by a debugger.
   [[nodiscard]] std::vector<StationOutput> poll_outputs();
 
   /// `exchanges` is indexed by station, and is empty for a station that has ended.
@@ -56,6 +57,8 @@ class LocalStations {
     /// Null unless the station is running.
     std::atomic<const SocketPair*> sockets = nullptr;
     Clock::time_point running_time;
+    /// A simulator may sleep for as long as it waits for another station.
+    HangDetector hang_detector{kTracingStopStates};
   };
 
   void run_child(int station, bool is_recomputation) const;

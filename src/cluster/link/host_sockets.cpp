@@ -18,6 +18,8 @@ namespace {
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 /// The kernel reduces it to net.core.rmem_max.
+constexpr TimeNs kBindTimeoutNs = 3 * kSecond;
+constexpr std::chrono::milliseconds kBindRetryInterval{10};
 constexpr int kDatagramBufferSize = 4 << 20;
 /// A small message waits in the kernel behind at most this much of a large one, besides what is in flight.
 constexpr int kMaxUnsentSize = 64 << 10;
@@ -137,8 +139,16 @@ HostSockets::HostSockets(const Placement& placement, HostId self)
     const HostAddress& host = placement.hosts[self];
     throw InputError("host {}: cannot bind {} port {}: {}", host.name, protocol, host.port, std::strerror(errno));
   };
-  check_binding(bind(datagram_socket_.get(), to_generic(own_address), sizeof own_address), "UDP");
-  check_binding(bind(listener_.get(), to_generic(own_address), sizeof own_address), "TCP");
+  // The children of a killed host have inherited its sockets, and end a little later than it does.
+  const auto bind_socket = [&, deadline_ns = read_monotonic_clock_ns() + kBindTimeoutNs](const FileDescriptor& socket) {
+    for (;; std::this_thread::sleep_for(kBindRetryInterval)) {
+      const bool is_last_attempt = read_monotonic_clock_ns() >= deadline_ns;
+      const int result = bind(socket.get(), to_generic(own_address), sizeof own_address);
+      if (result == 0 || errno != EADDRINUSE || is_last_attempt) return result;
+    }
+  };
+  check_binding(bind_socket(datagram_socket_), "UDP");
+  check_binding(bind_socket(listener_), "TCP");
   check_binding(listen(listener_.get(), SOMAXCONN), "TCP");
 }
 

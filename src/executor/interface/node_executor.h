@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <span>
@@ -134,6 +135,8 @@ class NodeExecutor {
 
   /// Returns the CPU time of the node's process on this machine, or 0 if it has none.
   [[nodiscard]] virtual TimeNs get_cpu_time_ns(NodeId /*node*/) const { return 0; }
+  /// Returns when SIGTERM last ended the node's process on this machine, or the clock's epoch.
+  [[nodiscard]] virtual std::chrono::steady_clock::time_point get_sigterm_time(NodeId /*node*/) const { return {}; }
 };
 
 /// How the simulator divides nodes among its worker threads.

@@ -29,6 +29,9 @@ class MovableExecutor final : public NodeExecutor {
   [[nodiscard]] bool finish_run() override { return processes_->finish_run() && threads_->finish_run(); }
   [[nodiscard]] ProcessChange poll_failed_node(NodeId node) override { return get_owner(node).poll_failed_node(node); }
   [[nodiscard]] TimeNs get_cpu_time_ns(NodeId node) const override { return get_owner(node).get_cpu_time_ns(node); }
+  [[nodiscard]] std::chrono::steady_clock::time_point get_sigterm_time(NodeId node) const override {
+    return processes_->get_sigterm_time(node);
+  }
 
  private:
   struct NodeStatus {

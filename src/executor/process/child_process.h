@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -12,6 +13,8 @@
 #include "core/bytes.h"
 
 namespace peerex {
+
+struct PluginLibrary;
 
 struct ChildDescription {
   /// `ps` shows the process as peerex:NAME.
@@ -31,6 +34,8 @@ struct SupervisorOptions {
   std::function<void(std::size_t child_index, std::uint64_t argument)> run_child;
   /// Private memory of the caller that no child reads. The fork servers discard their copy.
   std::vector<ByteView> unused_memory{};
+  /// Otherwise every further thread of a child that calls a plug-in is that plug-in's, and so is its failure.
+  bool children_have_threads = false;
 };
 
 enum class ChildState : std::uint8_t {
@@ -49,6 +54,10 @@ struct ChildStatus {
   std::atomic<pid_t> process_id;
   /// SIGCONT signals that did not come from the supervisor.
   std::atomic<std::uint32_t> outside_continue_count;
+  /// See set_plugin_marker().
+  std::atomic<const PluginLibrary*> called_plugin;
+  /// When SIGTERM last ended the child, or the clock's epoch.
+  std::atomic<std::chrono::steady_clock::time_point> sigterm_time;
 };
 
 }  // namespace peerex

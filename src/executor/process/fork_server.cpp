@@ -19,6 +19,7 @@
 #include "core/error.h"
 #include "core/error_description.h"
 #include "core/file.h"
+#include "core/hung_process.h"
 #include "core/page_advice.h"
 #include "core/parent_link.h"
 #include "core/trace.h"
@@ -60,7 +61,7 @@ class ForkServer {
   ~ForkServer() {
     for (const auto& [process_id, index] : child_indices_) kill(process_id, SIGKILL);
     for (const auto& [process_id, index] : child_indices_) {
-      waitpid(process_id, nullptr, 0);
+      reap_killed_child(process_id);
       trace_event("node_reaped");
     }
   }
@@ -115,6 +116,7 @@ class ForkServer {
 
   void start_child(std::size_t index, std::uint64_t argument) {
     const pid_t server_id = getpid();
+    statuses_[index].called_plugin = nullptr;
     const pid_t process_id = fork();
     if (process_id == 0) run_child(index, argument, server_id);
     if (process_id < 0)
@@ -132,6 +134,7 @@ class ForkServer {
     socket_ = {};
     child_signals_ = {};
     own_status = &statuses_[index];
+    if (!options_.children_have_threads) set_plugin_marker(own_status->called_plugin);
     struct sigaction action {};
     action.sa_sigaction = count_continue_signal;
     action.sa_flags = SA_SIGINFO | SA_RESTART;
@@ -148,7 +151,7 @@ class ForkServer {
 
   void kill_child(std::size_t index) {
     send_signal(index, SIGKILL, ChildState::kAbsent);
-    if (statuses_[index].process_id != 0) waitpid(statuses_[index].process_id, nullptr, 0);
+    if (statuses_[index].process_id != 0) reap_killed_child(statuses_[index].process_id);
     set_process_id(index, 0);
     statuses_[index].state = ChildState::kAbsent;
   }
@@ -172,12 +175,21 @@ class ForkServer {
       int status = 0;
       const pid_t process_id = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED);
       if (process_id <= 0) return;
+      // A debugger has released a child that was killed earlier.
+      if (!child_indices_.contains(process_id)) continue;
       const std::size_t index = child_indices_.at(process_id);
       if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
         statuses_[index].state = WIFSTOPPED(status) ? ChildState::kStopped : ChildState::kRunning;
         continue;
       }
       set_process_id(index, 0);
+      if (WIFSIGNALED(status) && WTERMSIG(status) == SIGTERM)
+        statuses_[index].sigterm_time = std::chrono::steady_clock::now();
+      const PluginLibrary* const plugin = statuses_[index].called_plugin;
+      if (plugin != nullptr && log_plugin_termination(*plugin, options_.children[index].name, status)) {
+        statuses_[index].state = ChildState::kKilled;
+        continue;
+      }
       if (WIFEXITED(status) && WEXITSTATUS(status) != kPluginFailureStatus) {
         report_failure(index, fmt::format("exited with status {}", WEXITSTATUS(status)));
       } else if (WIFSIGNALED(status) && is_program_error(WTERMSIG(status))) {

@@ -14,6 +14,7 @@
 #include "executor/process/program_pages.h"
 #include "executor/process/state_transfer.h"
 #include "executor/process/worker_driver.h"
+#include "plugin/failure_log.h"
 #include "storage/directory_restoration.h"
 #include "storage/disk_service.h"
 
@@ -29,8 +30,12 @@ void unregister_restartable_sequences() {
 /// Lets a stopped process run for one transfer of its state, and ends the transfer of a dead one.
 class TransferWatch final : public ReplyHandler {
  public:
-  TransferWatch(ProcessSupervisor& supervisor, NodeId node, const std::function<void()>& on_delay)
-      : supervisor_(supervisor), request_{.node = node}, on_delay_(on_delay) {}
+  TransferWatch(ProcessSupervisor& supervisor, const DiskQueues& queues, const Layout& layout, NodeId node,
+                const std::function<void()>& on_delay)
+      : supervisor_(supervisor),
+        request_{.node = node},
+        on_delay_(on_delay),
+        watchdog_(supervisor, queues, layout, node) {}
 
   [[nodiscard]] Activation get_activation() const { return {&request_, 1}; }
   void handle_reply(Activation /*activation*/, StepDecoder /*outputs*/) override {}
@@ -38,6 +43,7 @@ class TransferWatch final : public ReplyHandler {
   bool handle_delay(Activation /*activation*/) override {
     on_delay_();
     supervisor_.check_server(request_.node);
+    if (supervisor_.get_state(request_.node) == ChildState::kRunning) watchdog_.check_process();
     return continue_process();
   }
 
@@ -57,6 +63,7 @@ class TransferWatch final : public ReplyHandler {
   ProcessSupervisor& supervisor_;
   StepRequest request_;
   const std::function<void()>& on_delay_;
+  NodeWatchdog watchdog_;
   bool is_stop_suspended_ = false;
 };
 
@@ -90,7 +97,7 @@ class ProcessExecutor final : public NodeExecutor {
 
   std::optional<StateBytes> save_node(NodeId node) override {
     if (!nodes_[node].has_power) return StateBytes();
-    TransferWatch watch(supervisor_, node, on_delay_);
+    TransferWatch watch(supervisor_, queues_, environment_.plant.layout, node, on_delay_);
     if (!watch.continue_process()) return std::nullopt;
     std::optional<StateBytes> state = receive_node_state(*transport_, watch.get_activation(), watch);
     watch.restore_stop();
@@ -110,7 +117,7 @@ class ProcessExecutor final : public NodeExecutor {
     nodes_[node].has_started = true;
     if (state.empty()) return;
     start_process(node, 0, true);
-    TransferWatch watch(supervisor_, node, on_delay_);
+    TransferWatch watch(supervisor_, queues_, environment_.plant.layout, node, on_delay_);
     if (!send_node_state(*transport_, watch.get_activation(), watch, state))
       throw NodeProcessError(fmt::format("the process of node {} ended while it loaded its state",
                                          environment_.plant.layout.get_node_name(node)));
@@ -130,13 +137,17 @@ class ProcessExecutor final : public NodeExecutor {
     if (!driver) {
       request_time_slice(kWorkerTimeSliceNs);
       supervisor_.publish_process_table();
-      driver =
-          std::make_unique<WorkerDriver>(environment_.plant.layout, supervisor_, *transport_, worker_index, on_delay_);
+      driver = std::make_unique<WorkerDriver>(environment_.plant.layout, supervisor_, queues_, *transport_,
+                                              worker_index, on_delay_);
     }
     driver->run_steps(requests, sink);
   }
 
   [[nodiscard]] TimeNs get_cpu_time_ns(NodeId node) const override { return supervisor_.get_cpu_time_ns(node); }
+
+  [[nodiscard]] std::chrono::steady_clock::time_point get_sigterm_time(NodeId node) const override {
+    return supervisor_.get_sigterm_time(node);
+  }
 
   ProcessChange poll_failed_node(NodeId node) override {
     const ChildState state = supervisor_.get_state(node);
@@ -207,6 +218,7 @@ ExecutorFactory make_process_executor(Transport transport, ProcessStatistics* st
                                       const std::function<void()>& on_delay) {
   return [=](const HostEnvironment& environment, const WorkerAssignment& assignment) {
     move_program_to_huge_pages();
+    create_plugin_failure_log();
     return std::make_unique<ProcessExecutor>(environment, assignment, transport, statistics, on_delay);
   };
 }

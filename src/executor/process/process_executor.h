@@ -28,7 +28,7 @@ class NodeProcessError : public std::runtime_error {
 /// first step on. An executor's destructor adds to `statistics`, unless that is null.
 ///
 /// A node that is killed from outside stays dead until start_node(). One that is stopped from outside has seen nothing
-/// of the step that fails. run_steps() can throw NodeProcessError.
+/// of the step that fails. One that hangs is killed; see NodeWatchdog. run_steps() can throw NodeProcessError.
 ///
 /// A thread that waits for a node calls `on_delay` at intervals. If that throws, the executor must be destroyed.
 [[nodiscard]] ExecutorFactory make_process_executor(

@@ -40,7 +40,14 @@ class ProcessSupervisor {
   [[nodiscard]] ChildState get_state(std::size_t index) const {
     return statuses_.get_pointer<ChildStatus>()[index].state;
   }
-  /// 0 if the child does not exist.
+  /// See ChildStatus.
+  [[nodiscard]] std::chrono::steady_clock::time_point get_sigterm_time(std::size_t index) const {
+    return statuses_.get_pointer<ChildStatus>()[index].sigterm_time;
+  }
+  /// These two return 0 if the child does not exist.
+  [[nodiscard]] pid_t get_process_id(std::size_t index) const {
+    return statuses_.get_pointer<ChildStatus>()[index].process_id;
+  }
   [[nodiscard]] TimeNs get_cpu_time_ns(std::size_t index) const;
   /// Throws if the child's fork server has died.
   void check_server(std::size_t index) const;

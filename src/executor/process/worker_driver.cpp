@@ -9,10 +9,11 @@ constexpr std::chrono::seconds kStallReportInterval{5};
 
 }  // namespace
 
-WorkerDriver::WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor, StepTransport& transport,
-                           int worker_index, const std::function<void()>& on_delay)
+WorkerDriver::WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor, const DiskQueues& queues,
+                           StepTransport& transport, int worker_index, const std::function<void()>& on_delay)
     : layout_(layout),
       supervisor_(supervisor),
+      queues_(queues),
       transport_(transport),
       worker_index_(worker_index),
       on_delay_(on_delay) {}
@@ -21,6 +22,7 @@ void WorkerDriver::run_steps(std::span<const StepRequest> requests, StepSink& si
   sink_ = &sink;
   due_activations_.clear();
   stall_report_time_.reset();
+  if (!watchdogs_.empty()) watchdogs_.clear();
   while (!requests.empty()) {
     const NodeId node = requests.front().node;
     const Activation activation = requests.first(requests.size() > 1 && requests[1].node == node ? 2 : 1);
@@ -51,6 +53,7 @@ bool WorkerDriver::handle_delay(Activation activation) {
   const ChildState state = supervisor_.get_state(node);
   if (state == ChildState::kRunning) {
     report_stall(request);
+    watchdogs_.try_emplace(node, supervisor_, queues_, layout_, node).first->second.check_process();
   } else if (state == ChildState::kStopped) {
     // The signal may have arrived in the middle of the step, and no scenario can replay half a step. So the node
     // finishes this step, and its pause starts with the next one.

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 
-#include "executor/process/process_supervisor.h"
+#include "executor/process/node_watchdog.h"
 #include "executor/process/step_transport.h"
 
 namespace peerex {
@@ -11,8 +12,8 @@ namespace peerex {
 class WorkerDriver final : private ReplyHandler {
  public:
   /// The references outlive the driver, which alone uses worker_index of `transport`.
-  WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor, StepTransport& transport, int worker_index,
-               const std::function<void()>& on_delay);
+  WorkerDriver(const Layout& layout, ProcessSupervisor& supervisor, const DiskQueues& queues, StepTransport& transport,
+               int worker_index, const std::function<void()>& on_delay);
 
   /// As in NodeExecutor.
   void run_steps(std::span<const StepRequest> requests, StepSink& sink);
@@ -25,6 +26,7 @@ class WorkerDriver final : private ReplyHandler {
 
   const Layout& layout_;
   ProcessSupervisor& supervisor_;
+  const DiskQueues& queues_;
   StepTransport& transport_;
   int worker_index_;
   const std::function<void()>& on_delay_;
@@ -33,6 +35,8 @@ class WorkerDriver final : private ReplyHandler {
   std::vector<Activation> due_activations_;
   /// Nodes whose stop is suspended until the end of this exchange.
   std::vector<NodeId> stopped_nodes_;
+  /// Of the nodes that are late in this exchange.
+  std::map<NodeId, NodeWatchdog> watchdogs_;
   StepOutput output_;
 };
 

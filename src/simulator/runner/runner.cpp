@@ -26,6 +26,21 @@ namespace {
 
 constexpr std::size_t kMinPipelinedWorkerCount = 5;
 constexpr Cycle kMaxInjectionDelayCycleCount = 4;
+/// Slurm's SIGKILL follows its SIGTERM after 30 s, and systemd's after 90 s.
+constexpr std::chrono::seconds kSigtermCheckpointDelay{100};
+
+/// A batch system ends a job with SIGTERM to each of its processes, in any order. The resumed run must not have the
+/// crashes of the nodes, so no checkpoint follows them until it is clear that the launcher was not meant too.
+void suspend_checkpoints_after_sigterm(const Layout& layout, const NodeExecutor* const& executor,
+                                       CheckpointOptions& checkpoints) {
+  checkpoints.should_save = [&layout, &executor, should_save = checkpoints.should_save](bool is_due) {
+    for (int node = 0; is_due && node < layout.get_node_count(); ++node) {
+      const auto time = executor->get_sigterm_time(node);
+      is_due = time == decltype(time)() || std::chrono::steady_clock::now() > time + kSigtermCheckpointDelay;
+    }
+    return should_save ? should_save(is_due) : is_due;
+  };
+}
 
 nlohmann::json describe_pacing(double speed, const DurationHistogram& lags) {
   return {{"speed", speed},
@@ -105,6 +120,9 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
     simulation.create_executor =
         is_lockstep ? make_process_executor(options.transport, &processes) : make_inprocess_executor;
   }
+  const NodeExecutor* node_executor = nullptr;
+  if (!options.history.is_recoverable)
+    suspend_checkpoints_after_sigterm(plant.layout, node_executor, options.checkpoints);
   std::set<NodeId> reported_nodes;
   NetworkMonitor network_monitor(plant, flows, options);
   RunPersistence persistence(scenario, options, network_monitor, start);
@@ -138,6 +156,7 @@ std::future<void> record_run(const Scenario& scenario, const FlowTable& flows, R
   simulation.create_executor = [&, create_executor = simulation.create_executor](const auto&... arguments) {
     // The executor may fork, so it precedes every thread. They work while the simulation is constructed.
     std::unique_ptr<NodeExecutor> executor = create_executor(arguments...);
+    node_executor = executor.get();
     directories_finished = std::async(std::launch::async, [&] {
       if (node_directories) node_directories->finish();
       deletion = std::async(std::launch::async, delete_replaced_run, options.output_directory);

@@ -2,6 +2,7 @@
 #include <fenv.h>
 #include <math.h>
 #include <peerex/regulator.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,6 +25,9 @@
 #ifndef CONDITION
 #define CONDITION 0
 #endif
+#ifndef THREAD_FAULT
+#define THREAD_FAULT
+#endif
 #ifndef FAULT
 #define FAULT
 #endif
@@ -41,6 +45,17 @@ int is_process(const char* expected_name) {
 }
 
 int overflow_stack(int depth) { return depth < 0 ? 0 : 1 + overflow_stack(depth + 1); }
+
+static void* execute_thread_fault(void* argument) {
+  THREAD_FAULT;
+  return argument;
+}
+
+void run_faulty_thread(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, execute_thread_fault, NULL);
+  pthread_join(thread, NULL);
+}
 
 void peerex_regulator_reset(const peerex_regulator_input* input, double command, double* state) {
   state[0] = command;
