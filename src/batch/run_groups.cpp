@@ -6,10 +6,15 @@
 #include "core/error.h"
 #include "core/parallel_tasks.h"
 #include "history/checksum.h"
+#include "plugin/library.h"
 #include "simulator/runner/memory_run.h"
 
 namespace peerex {
 namespace {
+
+std::string compute_scenario_checksum(const Scenario& scenario) {
+  return compute_checksum_text(replace_plugin_paths(format_scenario(scenario)));
+}
 
 using Outlines = std::vector<const RunOutline*>;
 
@@ -61,7 +66,7 @@ void add_groups(const Outlines& outlines, std::vector<RunGroup>& groups) {
 
 RunOutline outline_run(int task, const Scenario& scenario) {
   RunOutline outline{.task = task,
-                     .checksum = compute_checksum_text(format_scenario(scenario)),
+                     .checksum = compute_scenario_checksum(scenario),
                      .cycle_ns = from_us(scenario.plant.timing.cycle_us),
                      .duration_ns = scenario.duration_ns,
                      .layout = scenario.plant.layout,
@@ -108,7 +113,7 @@ std::vector<RunOutline> RunSource::outline_runs(std::span<const int> tasks, int 
 
 Scenario RunSource::load_unchanged_scenario(int task, const std::string& checksum) const {
   Scenario scenario = load_scenario(task, true);
-  if (compute_checksum_text(format_scenario(scenario)) != checksum)
+  if (compute_scenario_checksum(scenario) != checksum)
     throw InputError("{} or a file that it names changed during the {}", scenario_path.string(), describe_kind(kind));
   return scenario;
 }

@@ -116,7 +116,7 @@ class Campaign {
                              {"--restore-interval", options_.restore_interval},
                              {"program", identify_program()},
                              {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
-                             {"scenario checksum", compute_checksum_text(scenario_text)}};
+                             {"scenario checksum", compute_checksum_text(replace_plugin_paths(scenario_text))}};
     CampaignResult result{definition};
     if (user_plant_) result.definition.scenario_text = format_scenario(user_plant_->scenario);
     return {options_.batch,

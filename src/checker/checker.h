@@ -11,6 +11,8 @@ class StoredRun;
 
 /// Begins the message of the OpenQuestion that each promise of an interrupted run has.
 inline constexpr std::string_view kInterruptedText = "the run was interrupted";
+/// Likewise for the output of `peerex replay`.
+inline constexpr std::string_view kUnverifiedReplayText = "the replay may not have the original run's rows";
 
 /// Judges a finished run from its replay.toml, history and record files, on up to `job_count` threads. It writes
 /// nothing, and the result does not depend on `job_count`. Missing or damaged evidence gives Verdict::kNoVerdict,

@@ -72,17 +72,18 @@ class Study {
     limit_jobs_by_memory(options_, estimate_run_bytes(plan_.base.scenario));
     BatchJson moments = BatchJson::array();
     for (const TimeNs start_ns : definition.moments_ns) moments.push_back(make_time_ms(start_ns));
-    const BatchJson identity{{"--set", definition.base_task.overrides},
-                             {"--at-ms", moments},
-                             {"--failure-ms", definition.failure_ms},
-                             {"--extended", definition.is_extended},
-                             {"--pairs", definition.has_pairs},
-                             {"--keep-all", definition.keeps_all_cases},
-                             {"program", identify_program()},
-                             {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
-                             {"scenario checksum", compute_checksum_text(format_scenario(plan_.base.scenario))},
-                             {"input checksum", plan_.input_checksum},
-                             {"base case digest", plan_.base.result.at("digest")}};
+    const BatchJson identity{
+        {"--set", definition.base_task.overrides},
+        {"--at-ms", moments},
+        {"--failure-ms", definition.failure_ms},
+        {"--extended", definition.is_extended},
+        {"--pairs", definition.has_pairs},
+        {"--keep-all", definition.keeps_all_cases},
+        {"program", identify_program()},
+        {"plug-in checksum", compute_checksum_text(list_loaded_checksums())},
+        {"scenario checksum", compute_checksum_text(replace_plugin_paths(format_scenario(plan_.base.scenario)))},
+        {"input checksum", plan_.input_checksum},
+        {"base case digest", plan_.base.result.at("digest")}};
     return {options_,
             {.kind = kKind,
              .definition = identity,

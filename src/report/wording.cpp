@@ -88,8 +88,8 @@ std::vector<std::string> list_twin_plugin_failures(const CheckResult& result) {
 }
 
 constexpr auto kPermanentCauses = std::to_array<std::string_view>(
-    {kInterruptedText, kTwinStoppedText, kUnstableText, kNoEquilibriumText, kProbePluginFailedText,
-     kEventNotStartedText, kOpenLoopText, kUnmeasuredSwitchingText});
+    {kInterruptedText, kUnverifiedReplayText, kTwinStoppedText, kUnstableText, kNoEquilibriumText,
+     kProbePluginFailedText, kEventNotStartedText, kOpenLoopText, kUnmeasuredSwitchingText});
 
 bool is_twin_stopped(const PromiseResult& result) { return find_permanent_cause(result) == kTwinStoppedText; }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from background import kill_host, read_report, start_peerex, wait_for_exit
+from background import kill_host, read_process_table, read_report, start_peerex, wait_for_exit, wait_for_fault
 from program import PROGRAM, run_peerex, wait_until, write_scenario
 from test_plugins import EXAMPLE, build_plugin
 
@@ -69,6 +69,13 @@ def resume_run(scenario, *options):
     return result.stderr
 
 
+def create_other_build():
+    other_program = Path(shutil.copy(PROGRAM, "other")).resolve()
+    with other_program.open("ab") as file:
+        file.write(b"another build")
+    return other_program
+
+
 def export_table(run_directory, table, start_ms, end_ms):
     return run_peerex("export", run_directory, table, "--from-ms", start_ms, "--to-ms", end_ms).stdout
 
@@ -83,6 +90,19 @@ def test_interrupted_run_saves_a_checkpoint_and_resumes_in_another_runtime():
     report_text = Path("run/report.json").read_text()
     assert "has finished already" in resume_run(scenario, *INPROCESS)
     assert Path("run/report.json").read_text() == report_text
+
+
+def test_resume_omits_the_crashes_of_a_sigterm_that_reached_the_nodes_first():
+    scenario = write_scenario(SCENARIO)
+    with start_peerex("run", scenario, "--output", "run", "--speed", 0.5, "--checkpoint-interval-ms", 100) as process:
+        wait_until(list_checkpoints)
+        os.kill(read_process_table("run")["u02.c1"], signal.SIGTERM)
+        wait_for_fault("run", "u02.c1")
+        # Several checkpoints are due before the scenario's own crash.
+        wait_until(lambda: "u01.c2" not in read_process_table("run"))
+        process.terminate()
+        assert "the run was interrupted" in process.communicate(timeout=600)[0]
+    assert "continuing from the checkpoint" in resume_run(scenario, *INPROCESS)
 
 
 def test_run_that_is_killed_twice_resumes_after_losing_its_unsynced_files():
@@ -188,9 +208,7 @@ def test_resume_keeps_a_killed_run_whose_inputs_are_unknown():
 
 def test_checkpoint_of_another_program_is_refused_and_the_run_is_recomputed():
     scenario = write_scenario(SCENARIO)
-    other_program = Path(shutil.copy(PROGRAM, "other")).resolve()
-    with other_program.open("ab") as file:
-        file.write(b"another build")
+    other_program = create_other_build()
     with start_peerex("run", scenario, "--output", "run", "--speed", 1, *CHECKPOINTS, program=other_program) as process:
         wait_until(list_checkpoints)
         kill_host(process)
@@ -217,6 +235,18 @@ def test_replay_recomputes_a_window_with_its_capture():
     assert read_report("window")["digest"] == read_report("whole")["digest"]
     for arguments in (["--output", "whole", *window], ["--output", "late", "--from-ms", 4000, "--to-ms", 5000]):
         run_peerex("replay", "whole", "--force", *arguments, expected_status=2)
+
+
+def test_replay_of_another_build_has_the_original_verdict_only_with_an_equal_digest():
+    with start_peerex("run", write_scenario(SCENARIO), "--output", "run", *INPROCESS,
+                      program=create_other_build()) as process:
+        wait_for_exit(process)
+    replay = ["replay", "run", "--from-ms", 700, "--output", "window", "--force", "--jobs", 1]
+    assert "another build of peerex made that run" in run_peerex(*replay, "--to-ms", 900).stderr
+    assert read_report("window")["verdict"] == "undecided"
+    assert "may not have the original run" in Path("window/report.html").read_text()
+    assert "warning" not in run_peerex(*replay, "--to-ms", 4000).stderr
+    assert read_report("window")["verdict"] == "pass"
 
 
 def test_replay_of_a_killed_run_is_undecided():
@@ -256,3 +286,20 @@ def test_plugin_is_resumed_and_replayed_only_with_consent():
     assert read_report("run")["digest"] == read_report("whole")["digest"]
     run_peerex(*replay, "--allow-plugins")
     assert export_table("window", "controllers", 0, 4000) == export_table("whole", "controllers", 700, 900)
+
+
+def test_run_and_sweep_resume_after_their_directory_has_moved_with_the_plugin(monkeypatch):
+    Path("first").mkdir()
+    monkeypatch.chdir("first")
+    build_plugin(EXAMPLE)
+    scenario = write_scenario('unit.u01.regulator.plugin = "law.so"\n' + SCENARIO).name
+    stop_run(scenario, signal.SIGINT, 500, *CHECKPOINTS, "--allow-plugins", *INPROCESS)
+    sweep = ["sweep", scenario, "--vary", "duration_ms=200,300", "--output", "sweep", "--allow-plugins", "--resume"]
+    run_peerex(*sweep)
+    os.rename("../first", "../second")
+    run_peerex(*sweep)
+    result = run_peerex("run", scenario, "--output", "run", "--resume", "--allow-plugins", *INPROCESS,
+                        expected_status=run_whole(scenario, "--allow-plugins"))
+    assert "continuing from the checkpoint" in result.stderr
+    assert read_report("run")["digest"] == read_report("whole")["digest"]
+    assert "first/law.so" not in Path("run/replay.toml").read_text()

@@ -19,7 +19,9 @@ from running_plant import SMALL_PLANT, start_plant
 from stored_state import (RECORDS_PER_TRIGGER, TINY_PLANT, add_records, check_all_hosts, check_content, fill_plant,
                           has_saved_checkpoint, read_content, read_host_content, start_all_hosts, unpack_fixture,
                           verify_stored_files)
+from test_checkpoints import create_other_build
 from test_host_upgrade import read_record_files, unpack_hosts
+from test_plugins import EXAMPLE, build_plugin
 
 STORE_PATH = "operator/replication/replica-s1"
 
@@ -133,6 +135,30 @@ def test_host_that_missed_down_joins_a_run_with_another_scenario(hosts):
     hosts.scenario_arguments = ["--set", "recorder.retention_count=50"]
     start_all_hosts(hosts)
     stop_and_verify(hosts)
+
+
+@pytest.mark.parametrize("changed_part", ["program", "plugin"])
+def test_other_code_does_not_continue_a_run_without_a_checkpoint(hosts, monkeypatch, changed_part):
+    build_plugin(EXAMPLE)
+    library = Path("law.so").read_bytes()
+    hosts.scenario_arguments = ["--set", "regulator.plugin=law.so", "--set", "plugin_checksums=any"]
+    start_all_hosts(hosts)
+    kill_all_hosts(hosts)
+    with monkeypatch.context() as patch:
+        if changed_part == "program":
+            patch.setattr("distributed_plant.PROGRAM", create_other_build())
+        else:
+            Path("law.so").write_bytes(library + b"another build")
+        hosts.start_hosts(*"abc")
+    # The first host that exits can leave the others without a majority.
+    name = wait_until(lambda: next((name for name in "abc" if hosts.processes[name].poll() is not None), None))
+    assert hosts.processes[name].returncode == 2
+    assert "another build" in read_log(name) and "run `peerex down`" in read_log(name)
+    kill_all_hosts(hosts)
+    Path("law.so").write_bytes(library)
+    start_all_hosts(hosts)
+    assert wait_for_redundancy(hosts)["run"]["number"] == 1
+    assert stop_plant(hosts) == 0
 
 
 def start_hosts_with_unreadable_file(hosts, names):

@@ -8,6 +8,7 @@
 #include "core/error.h"
 #include "core/file_tree.h"
 #include "history/checksum.h"
+#include "history/run_origin.h"
 #include "operator/audit/audit_format.h"
 #include "operator/distributed/host_directory.h"
 #include "operator/plant/durable_files.h"
@@ -86,13 +87,19 @@ RunStart decode_run_start(const json& document) {
           parse_scenario(document.at("scenario").get<std::string>())};
 }
 
-/// Throws InputError if `scenario` is not that of the run.
+/// Throws InputError if `scenario` is not that of the run, or if other code has begun it. That code would compute
+/// another history from the same inputs.
 RunStart validate_run_start(const json& document, const Scenario& scenario) {
   RunStart start = decode_run_start(document);
   if (!has_same_plant(start.scenario, scenario))
     throw InputError("run {} has another plant than this host's scenario", start.number);
   if (std::ranges::count(document.at("traffic_checksums"), json(compute_traffic_checksums(scenario).front())) == 0)
     throw InputError("run {} has other events, operators or another seed than this host's scenario", start.number);
+  if (start.scenario.plugin_checksums != scenario.plugin_checksums)
+    throw InputError("run {} has begun with another build of a plug-in", start.number);
+  // Release 0.4.0 stored no checksum.
+  if (document.value("program_checksum", "") != get_program_checksum())
+    throw InputError("another build of peerex has begun run {}", start.number);
   return start;
 }
 
@@ -227,10 +234,10 @@ void prepare_run_start(const PlantDirectory& directory, const PlantDirectory& so
   // A checkpoint has only files, but an empty directory tells a lost disk from that of a new node.
   std::vector<std::string> node_names;
   for (const fs::path& path : list_run_files(source.get_path() / "nodes")) node_names.push_back(path.filename());
-  const json document{{"format_version", kFormatVersion},      {"number", start.number},
-                      {"log_index", start.log_index},          {"earlier_verdict", get_name(start.earlier_verdict)},
-                      {"node_directories", node_names},        {"scenario", format_scenario(scenario)},
-                      {"traffic_checksums", traffic_checksums}};
+  const json document{{"format_version", kFormatVersion},       {"number", start.number},
+                      {"log_index", start.log_index},           {"earlier_verdict", get_name(start.earlier_verdict)},
+                      {"node_directories", node_names},         {"scenario", format_scenario(scenario)},
+                      {"traffic_checksums", traffic_checksums}, {"program_checksum", get_program_checksum()}};
   replace_file(get_start_path(directory), document.dump(1) + '\n');
   sync_directory_tree(get_initial_state(directory).get_path());
   replication.add_checkpoint(0, {start.log_index, -kNever}, directory.get_path(), list_start_files(directory));

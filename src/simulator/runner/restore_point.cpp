@@ -9,6 +9,7 @@
 #include "core/file_lock.h"
 #include "core/state_archive.h"
 #include "history/manifest.h"
+#include "plugin/library.h"
 #include "report/cascade_report.h"
 
 namespace peerex {
@@ -37,12 +38,12 @@ void reject_changed_inputs(const fs::path& stored_path, const std::string& store
   if (stored_text == text) return;
   std::array<std::map<std::string, std::string>, 2> values;
   try {
-    add_values(toml::parse(stored_text), "", values[0]);
+    add_values(toml::parse(replace_plugin_paths(stored_text)), "", values[0]);
   } catch (const toml::parse_error& error) {
     throw InputError("--resume: {} is damaged: {}; pass --force instead to replace the run", stored_path.string(),
                      error.description());
   }
-  add_values(toml::parse(text), "", values[1]);
+  add_values(toml::parse(replace_plugin_paths(text)), "", values[1]);
   std::vector<std::pair<std::string, std::string>> differences;
   std::ranges::set_symmetric_difference(values[0], values[1], std::back_inserter(differences));
   std::vector<std::string> keys;
