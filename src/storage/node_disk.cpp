@@ -117,6 +117,11 @@ void NodeDisk::roll_back(TimeNs time_ns) {
     if (!is_request_before(undo_log_.back().request_number, kept_count))
       catch_error([&] { restore_file(undo_log_.back()); });
   }
+  while (!lost_writes_.empty()) {
+    auto& [path, writes] = *lost_writes_.begin();
+    std::erase_if(writes, [&](const LostWrite& write) { return !is_request_before(write.request_number, kept_count); });
+    repeat_lost_writes(std::string(path));
+  }
   // The caller may delete these directories next.
   std::ignore = sync_directories(std::exchange(unsynced_directories_, {}));
   queue_.counters->reset_counts();
@@ -144,6 +149,8 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
     if (request.status != StorageStatus::kOk) continue;
     const std::string_view path = queue_.get_path(request);
     if (unlinked_paths.contains(path)) break;
+    repeat_lost_writes(path);
+    repeat_lost_writes(queue_.get_new_path(request));
     if (request.operation != StorageOperation::kRead && !unchanged_files_.empty()) {
       unchanged_files_.erase(std::string(path));
       unchanged_files_.erase(std::string(queue_.get_new_path(request)));
@@ -172,6 +179,7 @@ std::uint32_t NodeDisk::execute_batch(std::uint32_t first_number, std::uint32_t 
   std::set<fs::path> changed_directories;
   const std::ptrdiff_t old_record_count = std::ssize(undo_log_);
   for (Job& job : jobs) {
+    if (job.has_failed) record_lost_writes(job);
     changed_directories.merge(job.changed_directories);
     std::ranges::move(job.undo_records, std::back_inserter(undo_log_));
   }
@@ -224,12 +232,34 @@ void NodeDisk::execute_transfers(Job& job) const {
     }
   });
   if (!failure) return;
+  job.has_failed = true;
   for (const std::uint32_t number : job.request_numbers) fail_request(number, *failure);
   // Like an injected failure, it changes nothing. A write that has already completed remains, as it does in a replay.
   for (; !job.undo_records.empty(); job.undo_records.pop_back()) {
     if (queue_.get_request(job.undo_records.back().request_number).status == StorageStatus::kOk) break;
     catch_error([&] { restore_file(job.undo_records.back()); });
   }
+}
+
+void NodeDisk::record_lost_writes(const Job& job) {
+  // A host whose files are verified stops at a failure of its disk.
+  if (verifier_ != nullptr) return;
+  for (const std::uint32_t number : job.request_numbers) {
+    const QueuedRequest& request = queue_.get_request(number);
+    if (request.operation != StorageOperation::kWrite || request.status != StorageStatus::kOk) continue;
+    const std::span<const std::byte> data = queue_.get_data(request);
+    lost_writes_[std::string(queue_.get_path(request))].push_back(
+        {number, request.file_offset, {data.begin(), data.end()}});
+  }
+}
+
+void NodeDisk::repeat_lost_writes(std::string_view path) {
+  const auto entry = lost_writes_.find(path);
+  if (entry == lost_writes_.end()) return;
+  unchanged_files_.erase(entry->first);
+  for (const LostWrite& write : entry->second)
+    catch_error([&] { write_at(open_file(directory_ / path, O_WRONLY | O_CREAT), write.offset, write.data); });
+  lost_writes_.erase(entry);
 }
 
 void NodeDisk::fail_request(std::uint32_t number, const std::system_error& error) const {

@@ -59,6 +59,14 @@ class NodeDisk {
     std::vector<std::uint32_t> request_numbers;
     std::vector<UndoRecord> undo_records;
     std::set<std::filesystem::path> changed_directories;
+    bool has_failed = false;
+  };
+
+  /// A write that has failed after the node stopped waiting and took it as complete. A replay has its data.
+  struct LostWrite {
+    std::uint32_t request_number = 0;
+    std::uint64_t offset = 0;
+    std::vector<std::byte> data;
   };
 
   /// Where the content is now that a file had before a request.
@@ -86,6 +94,9 @@ class NodeDisk {
   /// Executes the reads and writes of one file, and syncs it.
   void execute_transfers(Job& job) const;
   void execute_write(std::uint32_t number, const std::filesystem::path& path, FileDescriptor& file, Job& job) const;
+  void record_lost_writes(const Job& job);
+  /// Tries the lost writes of the relative `path` once more, and forgets them.
+  void repeat_lost_writes(std::string_view path);
   /// Executes a rename or a removal.
   void execute_unlink(std::uint32_t number, Job& job) const;
   void create_parent_directories(std::filesystem::path path, Job& job) const;
@@ -111,6 +122,8 @@ class NodeDisk {
   std::size_t populated_buffer_bytes_ = 0;
   /// Of a batch whose directory sync failed. The subdirectories that it created remain, so a retry syncs these too.
   std::set<std::filesystem::path> unsynced_directories_;
+  /// By relative path, in request order. They are repeated before the next use of their file, which includes a boot.
+  std::map<std::string, std::vector<LostWrite>, std::less<>> lost_writes_;
   /// In request order.
   std::deque<UndoRecord> undo_log_;
   /// Only the thread that calls roll_back() and take_snapshot() uses it.

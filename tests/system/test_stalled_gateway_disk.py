@@ -101,9 +101,7 @@ def test_replay_is_identical_if_the_gateway_crashes_as_soon_as_an_overdue_sync_i
     check_replay()
 
 
-@pytest.mark.parametrize("failing_call", ["fdatasync", pytest.param("pwrite", marks=[
-    pytest.mark.known_bug, pytest.mark.xfail(
-        strict=True, reason="journal/bugs/replay-differs-after-slow-version-store-failure.md")])])
+@pytest.mark.parametrize("failing_call", ["fdatasync", "pwrite"])
 def test_replay_is_identical_if_the_gateway_restarts_after_an_overdue_write_fails(store_path, monkeypatch,
                                                                                   failing_call):
     monkeypatch.setenv("HUNG_SYNC_FAILS", failing_call)
