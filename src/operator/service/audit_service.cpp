@@ -1,5 +1,7 @@
 #include "operator/service/audit_service.h"
 
+#include <future>
+
 #include "operator/audit/acknowledgement_changes.h"
 #include "operator/audit/users.h"
 #include "operator/plant/control_socket.h"
@@ -15,6 +17,7 @@ constexpr std::size_t kMaxRecentEntryCount = 4096;
 constexpr std::chrono::seconds kCheckInterval{1};
 /// A write reaches only the page cache. Once one has taken longer, the plant continues without it.
 constexpr std::chrono::milliseconds kWriteTimeout{250};
+constexpr std::chrono::seconds kSyncTimeout{2};
 
 }  // namespace
 
@@ -31,6 +34,13 @@ void AuditService::advance(TimeNs time_ns) {
 
 void AuditService::wait_for_new_entries() {
   if (std::exchange(has_new_entry_, false) && !log_.is_replicated()) log_.write_lines(kWriteTimeout);
+}
+
+void AuditService::wait_until_durable() {
+  if (log_.is_replicated()) return;
+  const auto promise = std::make_shared<std::promise<void>>();
+  log_.call_when_durable([promise](const std::string& /*error*/) { promise->set_value(); });
+  promise->get_future().wait_for(kSyncTimeout);
 }
 
 void AuditService::finish_replicated_log() {

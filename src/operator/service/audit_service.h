@@ -23,6 +23,9 @@ class AuditService {
   /// Call it after the requests, before they can have an effect. Waits briefly until the files have their entries, so
   /// that a kill loses none.
   void wait_for_new_entries();
+  /// Holds the plant until the entries so far are durable, or for a limited time. Use it only where a reply cannot
+  /// wait.
+  void wait_until_durable();
   /// Ends the run of a replicated log: makes it durable and verifies it. Throws as advance() does.
   void finish_replicated_log();
 

@@ -258,7 +258,8 @@ void SimulatorService::inject_fault(SimulationControl& control, const json& requ
     if (triggers.units.empty()) report["result"] = "applied";
     audit_.add_report(report);
     if (stops_own_gateway) {
-      // After the entry's sync, the gateway could no longer pass the reply on.
+      // If the plant ran on during the entry's sync, the gateway could no longer pass the reply on.
+      audit_.wait_until_durable();
       send_control_packet(socket.get(), format_json(reply));
       return;
     }
