@@ -1,13 +1,7 @@
-# A large archive delays the second copy after an archive's restart (open)
+# A large archive delayed the second copy after an archive's restart
 
-**Found by** a model that tested large archives.
-
-**How it shows.** With 76,800 stored records, an archive that was down for 1.2 s lacked a record of that time for 2,714 ms after its restart. The limit was 2,077 ms,
-so `records` rightly fails. The other archive has the record. With larger indices, a replaced disk, or a pause or isolation soon after a start, does the same; a copy was still missing after 16 s.
-
-**Cause.** `Collector::open_channel` starts no repair until the peer's whole index is read, oldest first, at about 30 entries per cycle. A record
-that its sensor has freed waits that long.
-
-**Not attempted.** A fix needs the peer's new entries first, and repairs during the read. That changes the protocol between the archives, and the order on which retention relies.
-
-**Test:** `test_a_restarted_archive_copies_new_records_within_the_time_limit` is expected to fail with 150,000 entries, and passes with 6,000.
+- **Found by** a model that tested large archives: with 76,800 records, a copy took 2,714 ms, and the limit was 2,077.
+- **Cause.** No repair started until the peer's whole index was read, oldest first, at about 30 entries in a cycle.
+- **Fix.** An archive whose reader is over 8,192 entries behind uses a quarter of each reply for its newest 8,192, newest first, and the reader repairs those during its read. Such pages name a revision that no reader expects, so the format is the same.
+- **Cost.** Reading a large index takes about 0.3 s longer.
+- **Test:** `test_a_restarted_archive_copies_new_records_within_the_time_limit` in `test_record_time_limits.py`.

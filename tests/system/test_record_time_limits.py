@@ -92,8 +92,7 @@ def test_the_wipe_of_a_full_archive_does_not_fail_the_earlier_records(target, du
     run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
 
 
-@pytest.mark.parametrize("record_count", [6000, pytest.param(150_000, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/large-archive-delays-replication-after-restart.md"))])
+@pytest.mark.parametrize("record_count", [6000, 150_000])
 def test_a_restarted_archive_copies_new_records_within_the_time_limit(record_count):
     scenario = write_large_archive_scenario(record_count, """
         duration_ms = 4500
@@ -101,6 +100,18 @@ def test_a_restarted_archive_copies_new_records_within_the_time_limit(record_cou
             {at_ms = 100, type = "trigger_record", target = "u01", repeat_count = 10, repeat_interval_ms = 110}]
         """)
     run_peerex("run", scenario, *RUN_ARGUMENTS, "second")
+
+
+def test_a_wiped_archive_copies_slow_records_of_one_sensor_in_turn():
+    scenario = write_scenario("""
+        duration_ms = 140000
+        plant = {unit_count = 1, bridges_per_unit = 2, sensors_per_unit = 3}
+        recorder.dump_rate_mbit_s = 1
+        event = [{at_ms = 18019, type = "trigger_record", target = "u01"},
+            {at_ms = 71534, type = "trigger_record", target = "u01"},
+            {at_ms = 98356, type = "crash", target = "archive2", disk = "empty", duration_ms = 3000}]
+        """)
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "run")
 
 
 def test_sustained_triggers_get_their_outcomes_within_the_time_limit():

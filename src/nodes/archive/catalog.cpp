@@ -160,6 +160,11 @@ CatalogRecord* Catalog::find_next_revision(std::uint64_t revision) const {
   return position != revisions_.end() ? position->second : nullptr;
 }
 
+CatalogRecord* Catalog::find_previous_revision(std::uint64_t revision) const {
+  const auto position = revisions_.lower_bound(revision);
+  return position != revisions_.begin() ? std::prev(position)->second : nullptr;
+}
+
 void Catalog::assign_revision(CatalogRecord& record) {
   record.revision = ++last_revision_;
   revisions_.emplace_hint(revisions_.end(), record.revision, &record);

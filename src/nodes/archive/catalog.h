@@ -81,6 +81,9 @@ class Catalog {
   [[nodiscard]] RecordMap& get_records() { return records_; }
   /// Returns the synced record with the lowest revision above `revision`, or nullptr.
   [[nodiscard]] CatalogRecord* find_next_revision(std::uint64_t revision) const;
+  /// Likewise with the highest revision below `revision`.
+  [[nodiscard]] CatalogRecord* find_previous_revision(std::uint64_t revision) const;
+  [[nodiscard]] std::uint64_t get_last_revision() const { return last_revision_; }
 
   /// Loading requires an empty catalog.
   template <typename Archive>

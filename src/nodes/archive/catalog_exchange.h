@@ -6,7 +6,7 @@
 namespace peerex {
 
 /// Follows the other archive's catalog, and answers its queries. When either archive restarts, the other's whole
-/// catalog is read again.
+/// catalog is read again. A large one takes seconds, so its newest entries are also sent ahead, newest first.
 class CatalogExchange {
  public:
   CatalogExchange(const PlantConfig& plant, Participant& participant, const Catalog& catalog)
@@ -26,11 +26,12 @@ class CatalogExchange {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(step_count_, query_step_, rescan_step_, reachable_until_step_, peer_incarnation_, peer_revision_,
-            has_caught_up_);
+            has_caught_up_, preview_revision_);
   }
 
  private:
   void answer_query(const CatalogQuery& query);
+  void send_preview();
   void receive_page(const CatalogPage& page, const MessageInfo& info, std::vector<CatalogEntry>& entries);
 
   const PlantConfig& plant_;
@@ -43,6 +44,8 @@ class CatalogExchange {
   std::uint64_t peer_incarnation_ = 0;
   std::uint64_t peer_revision_ = 0;
   bool has_caught_up_ = false;
+  /// The entries from this revision on have been sent ahead.
+  std::uint64_t preview_revision_ = 0;
 };
 
 }  // namespace peerex

@@ -16,6 +16,9 @@ constexpr std::int64_t kRecentDataSteps = 30;
 constexpr std::int64_t kCatchUpTimeoutSteps = 300;
 /// How long the repairs that waited for one record of a sensor may start before its next one.
 constexpr std::int64_t kRepairPrioritySteps = 200;
+/// A second repair for one sensor hides the first one's round trips and syncs. If the rate limits both for longer than
+/// this, it only doubles the time of each.
+constexpr float kMaxOverlappedRepairSteps = 1000;
 /// A sensor holds no more, so a longer queue is a backlog.
 constexpr std::size_t kMaxQueuedRecordCount = 8;
 
@@ -47,6 +50,7 @@ Collector::Collector(const BootContext& context, Participant& participant, const
       chunks_per_cycle_(context.plant.network.shaping
                             ? get_chunks_per_cycle(context.plant, context.plant.recorder.dump_rate_mbit_s)
                             : std::numeric_limits<float>::infinity()),
+      chunk_sample_count_(static_cast<float>(get_chunk_sample_count(context.plant.network))),
       max_flushes_per_step_(get_max_flushes_per_step(context.plant)),
       max_repair_count_(get_max_repair_transfer_count(context.plant.recorder)),
       post_trigger_cycles_(get_post_trigger_cycles(context.plant)) {
@@ -111,6 +115,12 @@ bool Collector::has_backlog(const Channel& channel) {
 
 bool Collector::is_capturing(const RecordKey& key) const {
   return participant_.get_cycle() - key.trigger_cycle < post_trigger_cycles_;
+}
+
+bool Collector::is_rate_limited(const Transfer& repair, std::size_t repair_count) const {
+  const float share = chunks_per_cycle_ / static_cast<float>(repair_count);
+  const auto chunk_count = static_cast<float>(repair.expected_entry.rows.row_count) / chunk_sample_count_;
+  return share < 1 && chunk_count > share * kMaxOverlappedRepairSteps;
 }
 
 void Collector::schedule_unsettled_trigger(RecordKey key) {
@@ -198,7 +208,8 @@ void Collector::start_round() {
     if (!channel.transfer || repair_count >= max_repair_count_ || disk_.is_failing()) continue;
     const Transfer& transfer = *channel.transfer;
     const bool is_sensor_silent = transfer.deadline_step - step_count_ < kSourceTimeoutSteps - kOfferIntervalSteps;
-    if (!is_sensor_silent && !is_capturing(transfer.key) && !is_repairing(channel)) continue;
+    const bool may_overlap_repairs = is_repairing(channel) && !is_rate_limited(transfer, repair_count + 1);
+    if (!is_sensor_silent && !is_capturing(transfer.key) && !may_overlap_repairs) continue;
     Channel& spare_channel = get_spare_channel(channel);
     if (spare_channel.transfer || !exchange_.has_caught_up()) continue;
     open_next_transfer(spare_channel, channel.queues, Source::kPeer);
@@ -223,7 +234,11 @@ void Collector::start_round() {
 }
 
 void Collector::open_channel(Channel& channel, bool may_repair) {
-  if (!exchange_.has_caught_up()) return open_first_transfer(channel, channel.priority_keys, Source::kSensor);
+  if (!exchange_.has_caught_up()) {
+    open_first_transfer(channel, channel.priority_keys, Source::kSensor);
+    if (may_repair) open_next_transfer(channel, channel.queues, Source::kPeer);
+    return;
+  }
   // Sensors come first, because they may hold the only copy. But while records overlap, the sensor always has another
   // one, so the repairs get an interval after each.
   const bool has_repairs = !channel.queues[static_cast<std::size_t>(Source::kPeer)].empty();

@@ -87,6 +87,7 @@ class Collector {
   [[nodiscard]] Channel& get_spare_channel(const Channel& channel);
   [[nodiscard]] std::optional<Source> choose_source(const CatalogRecord& record) const;
   [[nodiscard]] static bool has_backlog(const Channel& channel);
+  [[nodiscard]] bool is_rate_limited(const Transfer& repair, std::size_t repair_count) const;
   [[nodiscard]] bool is_capturing(const RecordKey& key) const;
   void start_round();
   void open_channel(Channel& channel, bool may_repair);
@@ -113,6 +114,7 @@ class Collector {
   CatalogExchange& exchange_;
   unsigned archive_bit_;
   float chunks_per_cycle_;
+  float chunk_sample_count_;
   int max_flushes_per_step_;
   std::size_t max_repair_count_;
   Cycle post_trigger_cycles_;
