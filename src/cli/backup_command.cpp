@@ -6,6 +6,7 @@
 #include "cli/running_hosts.h"
 #include "core/diagnostic.h"
 #include "core/error.h"
+#include "operator/distributed/run_start.h"
 #include "operator/plant/control_socket.h"
 #include "operator/runner/backup_content.h"
 #include "operator/runner/plant_run.h"
@@ -19,6 +20,12 @@ void reject_outdated_host(const PlantDirectory& directory) {
         "the plant is running at {}, so the host in {} may lack some of its data; back it up on a running host",
         *address, directory.get_path().string());
   }
+  const std::optional<RunEnd> end = read_run_end(directory);
+  if (!end || !end->files_checksum) return;
+  const DiskChanges changes = find_disk_changes(directory, end->files_checksum);
+  if (changes.damaged_files.empty()) return;
+  throw InputError("{} has changed since run {} ended; back the plant up on another host, or while it runs",
+                   (directory.get_path() / changes.damaged_files.begin()->first).string(), end->number);
 }
 
 /// A host that does not answer can have had a later run.
@@ -96,7 +103,8 @@ class RestoreCommand : public PlantCommand {
   int run_on_plant(const PlantDirectory& directory) override {
     const std::size_t file_count = restore_backup(path_, directory);
     remove_stored_traffic(directory);
-    fmt::print("Restored {} files to {}; `peerex up` starts the plant.\n", file_count, directory.get_path().string());
+    fmt::print("Restored {} files to {}; {} starts the plant.\n", file_count, directory.get_path().string(),
+               directory.format_command("up"));
     return 0;
   }
 

@@ -235,6 +235,18 @@ def test_stopped_host_refuses_a_backup_while_the_others_run_and_otherwise_dates_
         assert "the plant is running at" in error and not Path("second.tar.zst").exists()
 
 
+def test_stopped_host_refuses_a_backup_of_an_outdated_volume():
+    with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
+        hosts.plant_arguments = TINY_PLANT
+        start_all_hosts(hosts)
+        shutil.copytree("a/nodes/u01.c1", "old")
+        run_peerex("setpoint", "u01", 1.004, "--directory", "a")
+        stop_plant(hosts)
+        shutil.copytree("old", "a/nodes/u01.c1", dirs_exist_ok=True)
+        assert "has changed since" in run_peerex("backup", "x.tar.zst", "--directory", "a", expected_status=2).stderr
+        run_peerex("backup", "x.tar.zst", "--directory", "b")
+
+
 def test_host_that_waits_for_a_majority_prevents_no_other_backup():
     with prepare_hosts(SHARES_WITHOUT_RACKS, uses_proxy=False) as hosts:
         hosts.plant_arguments = TINY_PLANT

@@ -166,7 +166,7 @@ Snapshot load_snapshot(const PlantDirectory& directory, const std::string& name,
                        RunOptions options) try {
   const fs::path path = get_loadable_snapshot_path(directory, name);
   if (!exists(path / kDescriptionName))
-    throw InputError("there is no snapshot {}; `peerex snapshot list` names them", name);
+    throw InputError("there is no snapshot {}; {} names them", name, directory.format_command("snapshot list"));
   Snapshot snapshot{name, path, load_snapshot_scenario(name, path, running_scenario)};
   if (snapshot.scenario.plant.identifier != running_scenario.plant.identifier) {
     throw InputError(
