@@ -10,6 +10,7 @@ when a spool gave them the trigger's own sensor count.
 **Fix.** An archive takes the sensor count from any record that has the settings of the trigger's run, deletes the empty entries beyond it,
 and reports them as `superseded`, which also ends their `not_archived` rows.
 
-**Not fixed.** Only spools of version 2 and archives store the count. While no archive has read such a spool, the added sensors are listed.
+**Second fix.** While no archive had read a spool, the list had a row for each present sensor. `operator/triggers.bin` now stores the count, in a byte that release 0.4.0 left 0.
+`test_more_sensors_add_no_record_to_a_trigger_that_no_spool_has` shows it.
 
 **Test.** `test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew` in `tests/system/test_record_integrity.py`, which failed without the fix.

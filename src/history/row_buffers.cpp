@@ -62,6 +62,7 @@ RowBuffers::RowBuffers(const Layout& layout, const std::filesystem::path& path)
   void* const memory = mmap(nullptr, size_, PROT_READ | PROT_WRITE, flags, file_.get(), 0);
   check_system_call(memory == MAP_FAILED ? -1 : 0, "map the history's buffers");
   memory_ = static_cast<std::byte*>(memory);
+  if (has_file()) guard_.emplace(std::span(memory_, size_), file_.get());
   // Each cycle appends to some 200 buffers, and huge pages shorten the page walks
   // (journal/history-encoding.md).
   if (has_file()) return;
@@ -85,6 +86,7 @@ void RowBuffers::populate_periodic_buffers(bool includes_spare_rows) const {
 }
 
 RowBuffers::~RowBuffers() {
+  guard_.reset();
   if (memory_ != nullptr) munmap(memory_, size_);
 }
 
@@ -95,7 +97,7 @@ RowBufferHeader* RowBuffers::allocate_heap_buffer(std::size_t size) {
 
 RowBufferHeader* RowBuffers::allocate_buffer(StreamId row_type) {
   const std::size_t size = RowBufferHeader::get_buffer_size(get_row_size(row_type));
-  if (memory_ == nullptr) return allocate_heap_buffer(size);
+  if (memory_ == nullptr || (guard_ && !guard_->is_shared())) return allocate_heap_buffer(size);
   if (!has_file() && count_periodic_streams(layout_, row_type) == 0) {
     // Most pages of such a buffer stay untouched, so it lies at the far end from the huge pages.
     used_end_bytes_ += size;

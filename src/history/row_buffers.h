@@ -2,9 +2,11 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "core/file.h"
+#include "history/mapping_guard.h"
 #include "history/recovery.h"
 
 namespace peerex {
@@ -52,6 +54,7 @@ class RowBuffers {
   std::size_t spare_offset_ = 0;
   std::size_t size_ = 0;
   std::byte* memory_ = nullptr;
+  std::optional<MappingGuard> guard_;
   std::mutex mutex_;
   /// From the start of the memory, and from spare_offset_ downwards.
   std::size_t used_bytes_ = 0;

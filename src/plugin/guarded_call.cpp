@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "core/cpus.h"
+#include "history/mapping_guard.h"
 #include "plugin/failure_log.h"
 
 namespace peerex {
@@ -149,7 +150,8 @@ void fail_own_call(PluginFailure failure) {
   store_plugin_marker(nullptr);
 }
 
-void handle_crash_signal(int signal) {
+void handle_crash_signal(int signal, siginfo_t* info, void*) {
+  if (recover_from_bus_error(*info)) return;
   fail_own_call(get_signal_failure(signal));
   std::signal(signal, SIG_DFL);
   raise(signal);
@@ -160,8 +162,8 @@ Watchdog& get_watchdog(const PluginLibrary& library) {
   own_watchdog.reset(new Watchdog);
   store_plugin_marker(&library);
   struct sigaction action {};
-  action.sa_handler = handle_crash_signal;
-  action.sa_flags = SA_ONSTACK;
+  action.sa_sigaction = handle_crash_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (const int signal : kCrashSignals) sigaction(signal, &action, nullptr);
   std::at_quick_exit([] { fail_own_call(PluginFailure::kExit); });
   return *own_watchdog;

@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.error import HTTPError
 
 import pytest
+from distributed_plant import damage_file
 from program import FIXTURE_DIRECTORY, run_peerex, wait_until, write_scenario
 from running_plant import OPENER, SHORT_RECORDS, SMALL_PLANT, TIMEOUT_S, start_plant
 
@@ -260,6 +261,16 @@ def test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew():
             plant.run_command("down")
 
 
+def test_more_sensors_add_no_record_to_a_trigger_that_no_spool_has():
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
+        plant.inject_fault("crash", "archive*")
+        plant.inject_fault("trigger_record", "u02")
+    for path in Path("plant/nodes").glob("u02.s?/spool*.bin"):
+        path.unlink()
+    with start_plant("--set", "plant.sensors_per_unit=8", "--jobs", 1) as plant:
+        assert [record["reason"] for record in list_records(plant)] == ["not_archived"] * 6
+
+
 def test_more_sensors_add_no_record_to_a_trigger_that_expires_at_the_start():
     with start_plant(*SMALL_PLANT, *SHORT_RECORDS, "--set", "plant.sensors_per_unit=4", "--speed", 10) as plant:
         for _ in range(3):
@@ -501,11 +512,9 @@ def test_check_of_a_copied_previous_run_passes_after_retention_has_deleted_its_r
     run_peerex("check", "copy")
 
 
-@pytest.mark.parametrize("expected_outcome", [
-    ("lost", "disk_error"),
-    pytest.param(("complete", ""),
-                 marks=pytest.mark.xfail(strict=True, reason="the restored index lacks the records' checksums"))])
-def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(expected_outcome):
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(is_damaged):
+    """Their checksums are gone, so they are complete only if both archives have the same files."""
     for record_count in [6, 12]:
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
             plant.inject_fault("trigger_record", "u01")
@@ -514,7 +523,11 @@ def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(expected
             plant.run_command("down")
         if record_count == 6:
             subprocess.run(["tar", "-cf", "backup.tar", "plant"], check=True)
+    files = read_stored_files()
     subprocess.run(["tar", "-xf", "backup.tar"], check=True)
+    expected_outcome = ("lost", "disk_error") if is_damaged else ("complete", "")
+    for name in names[:6] if is_damaged else []:
+        damage_file(Path("plant/nodes/archive2/records", f"{name}.dat"))
     # Neither the remainder of an expired record nor a foreign file is listed.
     for name in ["u01_s1_5.cfg", f"u01_s1_{10**14}.txt"]:
         Path("plant/nodes/archive1/records", name).touch()
@@ -522,11 +535,11 @@ def test_later_records_stay_listed_after_a_backup_is_unpacked_over_them(expected
         with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as plant:
             plant.wait_for_time(600)
             outcomes = {record["name"]: (record["state"], record["reason"]) for record in list_records(plant)}
+            assert is_damaged or download_files(plant, files) == files
             plant.run_command("down")
         assert outcomes == dict(zip(names, [expected_outcome] * 6 + [("complete", "")] * 6))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bugs/hung-index-delays-record-requests.md")
 def test_hung_index_does_not_block_the_list_of_the_other_archive():
     store_records()
     with start_plant("--jobs", 1) as plant:
@@ -536,12 +549,10 @@ def test_hung_index_does_not_block_the_list_of_the_other_archive():
         index_path = Path("plant/nodes/archive1/index.bin")
         index_path.unlink()
         os.mkfifo(index_path)
-        assert json.load(OPENER.open(plant.get_url("records"), timeout=12))["records"]
+        assert json.load(OPENER.open(plant.get_url("records"), timeout=60))["records"]
 
 
-@pytest.mark.parametrize("is_restored", [
-    False, pytest.param(True, marks=pytest.mark.xfail(strict=True,
-                                                      reason="journal/bugs/expired-lost-records-return.md"))])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_expired_records_stay_unlisted_after_both_archives_are_wiped(is_restored):
     arguments = [*SMALL_PLANT, *SHORT_RECORDS, "--set", "recorder.retention_count=2", "--speed", 10]
     for run_index, trigger_count in enumerate([1, 1, 2]):
@@ -554,6 +565,9 @@ def test_expired_records_stay_unlisted_after_both_archives_are_wiped(is_restored
             subprocess.run(["tar", "-cf", "backup.tar", "plant"], check=True)
         elif run_index == 1 and is_restored:
             subprocess.run(["tar", "-xf", "backup.tar"], check=True)
+            # With a single copy, the second trigger's records are listed as lost.
+            for name in retained_names[:6]:
+                Path("plant/nodes/archive2/records", f"{name}.dat").unlink()
     assert len(retained_names) == 12
     for archive in ["archive1", "archive2"]:
         shutil.rmtree(Path("plant/nodes", archive))

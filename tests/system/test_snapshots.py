@@ -110,6 +110,8 @@ def test_bad_requests_are_refused_and_the_run_continues():
         assert "letters, digits" in read_error("save", "../first")
         assert "takes a NAME" in read_error("restore")
         assert "no snapshot third" in read_error("restore", "third")
+        arguments = ("up", *SMALL_PLANT, "--directory", "plant/operator/snapshots/first")
+        assert "is a snapshot" in run_peerex(*arguments, expected_status=2).stderr
         path, = Path("plant/operator/snapshots/second/checkpoints").glob("*.checkpoint")
         path.write_bytes(path.read_bytes()[:-9])
         assert "cannot be used" in read_error("restore", "second")

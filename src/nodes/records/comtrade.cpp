@@ -28,6 +28,11 @@ std::string format_timestamp(WideTimeNs time_ns) {
                      time.subseconds().count());
 }
 
+constexpr std::size_t kFirstChannelLine = 2;
+constexpr std::size_t kFrequencyLine = kFirstChannelLine + kWaveformChannelCount;
+constexpr std::size_t kRateLine = kFrequencyLine + 2;
+constexpr std::size_t kTriggerLine = kRateLine + 2;
+
 constexpr std::size_t kPhaseCount = 3;
 /// Indices into kWaveformChannels.
 constexpr std::size_t kFirstVoltageChannel = 0;
@@ -115,12 +120,25 @@ std::string format_comtrade_config(const RecordSettings& settings, const RecordK
   return text + "BINARY\r\n1\r\n0,0\r\n0,3\r\n";
 }
 
+RecordExtent parse_comtrade_extent(std::string_view text) {
+  const std::vector<std::string> lines = split_text(text, '\n');
+  if (lines.size() <= kTriggerLine) return {};
+  const auto parse_time_of_day_ns = [](std::string_view line) {
+    const std::string time = get_field(line, 1);
+    TimeNs seconds = 0;
+    for (std::size_t index = 0; index < 3; ++index)
+      seconds = 60 * seconds + parse_number<std::uint8_t>(get_field(time, index, ':'));
+    return seconds * kSecond + parse_number<std::uint32_t>(get_field(time, 1, '.')) * kMicrosecond;
+  };
+  return {
+      .pre_trigger_ns = floor_mod(
+          parse_time_of_day_ns(lines[kTriggerLine]) - parse_time_of_day_ns(lines[kTriggerLine - 1]), 86'400 * kSecond),
+      .sample_count = parse_number<std::uint32_t>(get_field(lines[kRateLine], 1)),
+      .sample_rate_hz = parse_number<std::uint32_t>(lines[kRateLine])};
+}
+
 std::optional<RecordSettings> parse_comtrade_config(std::string_view text, const RecordKey& key,
                                                     const RecordExtent& extent, TimeNs cycle_ns) {
-  constexpr std::size_t kFirstChannelLine = 2;
-  constexpr std::size_t kFrequencyLine = kFirstChannelLine + kWaveformChannelCount;
-  constexpr std::size_t kRateLine = kFrequencyLine + 2;
-  constexpr std::size_t kTriggerLine = kRateLine + 2;
   const std::vector<std::string> lines = split_text(text, '\n');
   if (lines.size() <= kTriggerLine) return std::nullopt;
   const auto parse_scale = [&](std::size_t index) {
@@ -132,6 +150,9 @@ std::optional<RecordSettings> parse_comtrade_config(std::string_view text, const
                           .current_scale_ka = parse_scale(kFirstCurrentChannel),
                           .cycle_ns = cycle_ns,
                           .first_cycle = key.trigger_cycle};
+  const double field_scale = parse_number<double>(get_field(lines[kFirstChannelLine + kFieldVoltageChannel], 5));
+  settings.field_scale_exponent = static_cast<std::uint16_t>(
+      std::clamp(std::ilogb(field_scale / kWaveformChannels[kFieldVoltageChannel].scale), 0, 64));
   const TimeNs fraction_ns = parse_number<std::uint32_t>(get_field(lines[kTriggerLine], 1, '.')) * kMicrosecond;
   const TimeNs rounded_phase_ns =
       floor_mod(fraction_ns - floor_mod(key.trigger_cycle, kSecond) * cycle_ns + kMicrosecond, kSecond) - kMicrosecond;

@@ -53,6 +53,10 @@ void encode_comtrade_rows(ByteView samples, std::uint32_t first_row_index, std::
 [[nodiscard]] std::string format_comtrade_config(const RecordSettings& settings, const RecordKey& key,
                                                  const RecordExtent& extent, std::uint32_t row_count, bool is_partial);
 
+/// Returns what a configuration file says of its record, to the microsecond. The first sample's index is 0. Accepts any
+/// text.
+[[nodiscard]] RecordExtent parse_comtrade_extent(std::string_view text);
+
 /// Returns the settings from which format_comtrade_config() produces `text`, or nullopt if there are none. Their
 /// first_cycle is the trigger's, and their sensor_count is 0. Accepts any text.
 [[nodiscard]] std::optional<RecordSettings> parse_comtrade_config(std::string_view text, const RecordKey& key,

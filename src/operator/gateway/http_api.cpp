@@ -80,17 +80,26 @@ json require_telemetry(const FrontEnd& front_end, const char* key) {
 }
 
 /// Reads the indices and calls `visit`, both in a worker thread. All requests that wait when a read starts share its
-/// result, so that a backlog costs one read.
+/// result, so that a backlog costs one read. Later ones use it too, until a file changes.
 Awaitable<void> visit_record_index(const HttpCall& call, std::function<void(const RecordIndex&)> visit) {
   const FrontEnd& front_end = call.front_end;
-  thread_local std::shared_ptr<std::optional<RecordIndex>> next_index;
-  if (!next_index) next_index = std::make_shared<std::optional<RecordIndex>>();
+  using IndexPointer = std::shared_ptr<const RecordIndex>;
+  thread_local std::shared_ptr<IndexPointer> next_index;
+  thread_local IndexPointer own_latest_index;
+  IndexPointer& latest_index = own_latest_index;
+  if (!next_index) next_index = std::make_shared<IndexPointer>();
   const auto shared_index = next_index;
   const std::shared_ptr<void> lock = co_await acquire_request_lock(call, record_index_mutex);
   if (shared_index == next_index) next_index.reset();
   const std::function<void()> task = [&] {
-    std::optional<RecordIndex>& index = *shared_index;
-    visit(index ? *index : index.emplace(front_end.get_options().directory, front_end.get_model().get_plant()));
+    IndexPointer& index = *shared_index;
+    if (!index && !(latest_index && latest_index->is_current())) {
+      latest_index.reset();
+      latest_index =
+          std::make_shared<RecordIndex>(front_end.get_options().directory, front_end.get_model().get_plant());
+    }
+    if (!index) index = latest_index;
+    visit(*index);
   };
   co_await run_in_worker_thread(task);
 }

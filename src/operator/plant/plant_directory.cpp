@@ -92,6 +92,8 @@ std::string PlantDirectory::format_command(std::string_view arguments) const {
 FileDescriptor PlantDirectory::acquire_lock() const try {
   if (!has_state() && exists(path_ / "replay.toml"))
     throw InputError("directory {} holds the results of `peerex run`; choose another", path_.string());
+  if (exists(path_ / "snapshot.json"))
+    throw InputError("directory {} is a snapshot, which a plant would erase; choose another", path_.string());
   create_durable_directories(get_state_directory());
   FileDescriptor lock = open_file(get_state_directory(), O_RDONLY | O_DIRECTORY);
   if (!try_lock_file(lock, LockMode::kExclusive, kLockTimeout))

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "config/scenario.h"
 #include "core/diagnostic.h"
@@ -15,6 +17,14 @@ constexpr int kKeptRunCount = 4;
 constexpr off_t kStartSpaceBytes = 1 << 20;
 /// On a full disk each start takes one share, until the rotation deletes the run that took the first.
 constexpr off_t kReserveBytes = (kKeptRunCount + 1) * kStartSpaceBytes;
+
+/// A start creates about this many files and directories, besides the initial state.
+constexpr int kStartInodeCount = 24;
+constexpr int kReserveInodeCount = (kKeptRunCount + 1) * kStartInodeCount;
+
+std::filesystem::path get_reserved_inodes_path(const PlantDirectory& directory) {
+  return directory.get_state_directory() / "reserved_inodes";
+}
 
 std::filesystem::path get_reserve_path(const PlantDirectory& directory) {
   return directory.get_state_directory() / "reserve";
@@ -115,9 +125,15 @@ void keep_previous_cascade_run(const PlantDirectory& directory, std::span<const 
 void reserve_start_space(const PlantDirectory& directory) {
   const FileDescriptor file(open(get_reserve_path(directory).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
   std::ignore = fallocate(file.get(), 0, 0, kReserveBytes);
+  const std::filesystem::path path = get_reserved_inodes_path(directory);
+  mkdir(path.c_str(), 0777);
+  for (int index = 0; index < kReserveInodeCount; ++index)
+    mknod((path / std::to_string(index)).c_str(), S_IFREG | 0666, 0);
 }
 
 void release_start_space(const PlantDirectory& directory) {
+  for (int index = kReserveInodeCount - 1, count = 0; index >= 0 && count < kStartInodeCount; --index)
+    count += static_cast<int>(unlink((get_reserved_inodes_path(directory) / std::to_string(index)).c_str()) == 0);
   const FileDescriptor file(open(get_reserve_path(directory).c_str(), O_WRONLY | O_CLOEXEC));
   if (file.get() < 0) return;
   std::ignore = ftruncate(file.get(), std::max<off_t>(lseek(file.get(), 0, SEEK_END) - kStartSpaceBytes, 0));

@@ -10,6 +10,7 @@
 #include "operator/runner/earlier_runs.h"
 #include "operator/runner/ended_runs.h"
 #include "operator/runner/initial_state.h"
+#include "operator/runner/record_adoption.h"
 #include "operator/runner/setpoint_stores.h"
 #include "operator/runner/store_migration.h"
 #include "report/report.h"
@@ -195,6 +196,7 @@ void PlantRunner::prepare_restart(RunOptions& options) {
 void PlantRunner::prepare_run(RunOptions& options) {
   const PlantDirectory& directory = front_end_.directory;
   try_write(options, [&] { repair_ended_runs(directory); });
+  try_write(options, [&] { adopt_unindexed_records(directory, scenario_.plant); });
   if (scenario_.station) {
     // The initial setpoints are those of the whole cascade.
     options.simulation.stored_setpoints = read_stored_setpoints(directory, scenario_.plant);

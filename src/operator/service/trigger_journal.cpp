@@ -12,7 +12,7 @@ namespace {
 
 /// The file starts with this many slots, and grows by as many.
 constexpr std::size_t kSlotCount = 1024;
-constexpr std::uint16_t kJournalFormatVersion = 1;
+constexpr std::uint8_t kJournalFormatVersion = 1;
 constexpr std::size_t kMaxAcceptedCycleCount = 64;
 /// The unit's nodes see an event within this many cycles.
 constexpr Cycle kDetectionCycleCount = 3;
@@ -29,13 +29,20 @@ TriggerJournal::TriggerJournal(const PlantDirectory& directory, const PlantConfi
   std::memcpy(static_cast<void*>(slots_.data()), content.data(), stored_count * sizeof(Slot));
 }
 
-TriggerJournal::Slot TriggerJournal::make_slot(const Trigger& trigger) {
-  Slot slot{trigger.second, trigger.first, kJournalFormatVersion};
+TriggerJournal::Slot TriggerJournal::make_slot(const Trigger& trigger, int sensor_count) {
+  Slot slot{trigger.second, trigger.first, kJournalFormatVersion, static_cast<std::uint8_t>(sensor_count)};
   slot.crc32c = compute_crc32c(get_bytes(slot).first(offsetof(Slot, crc32c)));
   return slot;
 }
 
-bool TriggerJournal::is_used(const Slot& slot) { return slot == make_slot({slot.unit, slot.trigger_cycle}); }
+bool TriggerJournal::is_used(const Slot& slot) {
+  return slot == make_slot({slot.unit, slot.trigger_cycle}, slot.sensor_count);
+}
+
+std::vector<TriggerJournal::Slot>::iterator TriggerJournal::find_slot(const Trigger& trigger) {
+  return std::ranges::find_if(
+      slots_, [&](const Slot& slot) { return Trigger(slot.unit, slot.trigger_cycle) == trigger && is_used(slot); });
+}
 
 std::vector<RecordObservation> TriggerJournal::list_unarchived_records() const {
   const std::scoped_lock lock(mutex_);
@@ -43,7 +50,9 @@ std::vector<RecordObservation> TriggerJournal::list_unarchived_records() const {
   for (const Slot& slot : slots_) {
     if (!is_used(slot) || slot.unit >= plant_.layout.unit_count) continue;
     const RecordKey trigger{.unit = slot.unit, .trigger_cycle = slot.trigger_cycle};
-    for (const RecordKey key : get_trigger_keys(trigger, plant_.layout.sensors_per_unit))
+    const int present_count = plant_.layout.sensors_per_unit;
+    const int sensor_count = slot.sensor_count == 0 ? present_count : std::min<int>(slot.sensor_count, present_count);
+    for (const RecordKey key : get_trigger_keys(trigger, sensor_count))
       reports.push_back(make_loss_report(plant_.layout, key, RecordLossReason::kNotArchived));
   }
   return reports;
@@ -57,7 +66,7 @@ void TriggerJournal::add_observation(const RecordObservation& observation) {
     if (cycles.size() > kMaxAcceptedCycleCount) cycles.erase(cycles.begin());
   } else if (observation.reason != RecordLossReason::kNotArchived) {
     // From one outcome on its disk, an archive knows that the unit's other records are due.
-    const auto slot = std::ranges::find(slots_, make_slot({observation.unit, observation.trigger_cycle}));
+    const auto slot = find_slot({observation.unit, observation.trigger_cycle});
     if (slot == slots_.end()) return;
     *slot = {};
     has_changed_ = true;
@@ -75,13 +84,12 @@ bool TriggerJournal::add_trigger(UnitId unit, Cycle cycle) {
 }
 
 void TriggerJournal::insert_trigger(const Trigger& trigger) {
-  const Slot slot = make_slot(trigger);
-  if (std::ranges::find(slots_, slot) != slots_.end()) return;
+  if (find_slot(trigger) != slots_.end()) return;
   const auto get_cycle = [](const Slot& other) { return is_used(other) ? other.trigger_cycle : kNoCycle; };
   auto destination = std::ranges::min_element(slots_, {}, get_cycle);
   if (is_used(*destination) && slots_.size() * plant_.layout.sensors_per_unit < UnarchivedIndex::kMaxRecordCount)
     destination = slots_.insert(slots_.end(), kSlotCount, {});
-  *destination = slot;
+  *destination = make_slot(trigger, plant_.layout.sensors_per_unit);
   has_changed_ = true;
 }
 

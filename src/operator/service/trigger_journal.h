@@ -41,14 +41,17 @@ class TriggerJournal {
   struct Slot {
     Cycle trigger_cycle = 0;
     UnitId unit = 0;
-    std::uint16_t format_version = 0;
+    std::uint8_t format_version = 0;
+    /// Of the unit at the trigger. Release 0.4.0 wrote 0.
+    std::uint8_t sensor_count = 0;
     std::uint32_t crc32c = 0;
 
     bool operator==(const Slot&) const = default;
   };
 
-  [[nodiscard]] static Slot make_slot(const Trigger& trigger);
+  [[nodiscard]] static Slot make_slot(const Trigger& trigger, int sensor_count);
   [[nodiscard]] static bool is_used(const Slot& slot);
+  [[nodiscard]] std::vector<Slot>::iterator find_slot(const Trigger& trigger);
   /// Evicts the oldest trigger only if the journal has all that UnarchivedIndex can list. Requires mutex_.
   void insert_trigger(const Trigger& trigger);
 

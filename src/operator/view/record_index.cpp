@@ -1,5 +1,9 @@
 #include "operator/view/record_index.h"
 
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <charconv>
 #include <future>
 #include <map>
 #include <mutex>
@@ -60,6 +64,23 @@ std::optional<ReadResult> read_with_timeout(const std::string& path, std::packag
   return std::nullopt;
 }
 
+/// Returns a text that each later change of the file changes, or nullopt if the file is so new that one might not.
+ReadResult read_file_version(const std::filesystem::path& path) {
+  const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return errno == ENOENT ? ReadResult("absent") : std::nullopt;
+  // A file's times advance with the kernel's ticks, or in seconds.
+  const TimeNs resolution_ns = status.st_ctim.tv_nsec != 0 ? 20 * kMillisecond : 2 * kSecond;
+  const TimeNs change_ns = status.st_ctim.tv_sec * kSecond + status.st_ctim.tv_nsec;
+  if (std::abs(now.count() - change_ns) < resolution_ns) return std::nullopt;
+  return fmt::format("{} {} {} {}", status.st_dev, status.st_ino, status.st_size, change_ns);
+}
+
+ReadResult read_version_with_timeout(const std::filesystem::path& path) {
+  return read_with_timeout(path, std::packaged_task<ReadResult()>(std::bind_front(read_file_version, path)))
+      .value_or(std::nullopt);
+}
+
 ReadResult read_verified_file(const CatalogEntry& entry, const std::string& path, TimeNs cycle_ns, bool is_config) {
   ReadResult configuration = read_config(entry, path + ".cfg", cycle_ns);
   ReadResult data = try_read_file(path + ".dat");
@@ -71,26 +92,27 @@ ReadResult read_verified_file(const CatalogEntry& entry, const std::string& path
 }  // namespace
 
 RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& plant, std::string name_suffix)
-    : plant_(plant), layout_(get_widest_layout(plant.layout)), name_suffix_(std::move(name_suffix)) {
+    : directory_(directory),
+      plant_(plant),
+      layout_(get_widest_layout(plant.layout)),
+      name_suffix_(std::move(name_suffix)) {
   const Layout& layout = plant.layout;
-  const auto add_copies = [&](const std::filesystem::path& index_path, int archive_index) {
-    for (const CatalogEntry& entry : decode_entries(try_read_file(index_path).value_or(""), layout_))
-      copies_.push_back(
-          {is_valid(entry.key, layout) && name_suffix_.empty() ? entry : end_entry_of_removed_sensor(entry),
-           archive_index});
+  const auto require_copies = [&](const std::filesystem::path& path, int archive_index) {
+    if (!add_copies(path, archive_index))
+      throw std::system_error(EIO, std::generic_category(), path.string() + " hangs");
   };
   for (int index = 0, error_count = 0; index < layout.archive_count; ++index) {
     archive_directories_.push_back(
         directory.get_node_directory(layout, layout.get_node(NodeRole::kArchive, kNoUnit, index)));
     try {
-      add_copies(archive_directories_.back() / kIndexPath, index);
+      require_copies(archive_directories_.back() / kIndexPath, index);
     } catch (const std::system_error& error) {
       // The other archive answers for one whose disk has failed.
       const bool has_disk_failed = is_medium_error(error) || error.code().value() == ENOENT;
       if (!has_disk_failed || ++error_count == layout.archive_count) throw;
     }
   }
-  add_copies(directory.get_unarchived_index_path(), -1);
+  require_copies(directory.get_unarchived_index_path(), -1);
   std::ranges::sort(copies_, {}, [](const Copy& copy) {
     const CatalogEntry& entry = copy.entry;
     const RecordStage stage = get_listed_stage(entry);
@@ -100,6 +122,31 @@ RecordIndex::RecordIndex(const PlantDirectory& directory, const PlantConfig& pla
   });
   for (const PlantDirectory& run : directory.list_ended_runs())
     ended_runs_.emplace_back(run, plant, "_run" + run.get_path().filename().string());
+  if (name_suffix_.empty()) entries_ = list_entries();
+}
+
+bool RecordIndex::add_copies(const std::filesystem::path& path, int archive_index) {
+  ReadResult& stored_version = file_versions_[path];
+  ReadResult version = read_version_with_timeout(path);
+  const std::optional<ReadResult> content =
+      read_with_timeout(path, std::packaged_task<ReadResult()>(std::bind_front(try_read_file, path)));
+  if (!content) return false;
+  stored_version = std::move(version);
+  for (const CatalogEntry& entry : decode_entries(content->value_or(""), layout_)) {
+    const bool can_change = is_valid(entry.key, plant_.layout) && name_suffix_.empty();
+    copies_.push_back({can_change ? entry : end_entry_of_removed_sensor(entry), archive_index});
+  }
+  return true;
+}
+
+bool RecordIndex::is_current() const {
+  const auto is_unchanged = [](const auto& entry) {
+    return entry.second && entry.second == read_version_with_timeout(entry.first);
+  };
+  const auto get_run_path = [](const RecordIndex& run) { return run.directory_.get_path(); };
+  return std::ranges::all_of(file_versions_, is_unchanged) &&
+         std::ranges::all_of(ended_runs_, &RecordIndex::is_current) &&
+         std::ranges::equal(directory_.list_ended_runs(), ended_runs_, {}, &PlantDirectory::get_path, get_run_path);
 }
 
 std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
@@ -107,6 +154,8 @@ std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
   std::vector<std::array<OutcomeCounts, kMaxArchiveCount>> newer_counts(layout_.get_node_count());
   // For each sensor, the number of older outcomes that the retention_count of the newer records' runs retained.
   std::vector<int> remaining_counts(layout_.get_node_count(), std::numeric_limits<int>::max());
+  // For each sensor, the newer records that an archive has had. After the loss of both, no archive's index counts them.
+  std::vector<int> erased_counts(layout_.get_node_count());
   std::vector<const CatalogEntry*> entries;
   for (auto copy = copies_.begin(); copy != copies_.end();) {
     const CatalogEntry& best = copy->entry;
@@ -128,6 +177,8 @@ std::vector<const CatalogEntry*> RecordIndex::list_retained_entries() const {
     }
     for (std::size_t index = 0; index < kMaxArchiveCount && retention_count > 0; ++index)
       is_expired |= !has_copy[index] && counts[index].expires(stage, retention_count);
+    if (retention_count > 0 && best.reason == RecordLossReason::kDiskError && std::ranges::count(has_copy, true) == 0)
+      is_expired |= erased_counts[get_sensor_node(layout_, best.key)]++ >= retention_count;
     if (!is_expired) entries.push_back(&best);
   }
   return entries;
@@ -155,7 +206,7 @@ std::vector<std::pair<const CatalogEntry*, std::string_view>> RecordIndex::list_
 nlohmann::json RecordIndex::list_records(std::optional<UnitId> unit, std::size_t offset, std::size_t limit) const {
   nlohmann::json records = nlohmann::json::array();
   std::size_t count = 0;
-  for (const auto& [listed_entry, name_suffix] : list_entries()) {
+  for (const auto& [listed_entry, name_suffix] : entries_) {
     const CatalogEntry& entry = *listed_entry;
     const RecordKey& key = entry.key;
     if (key.unit != unit.value_or(key.unit)) continue;
@@ -182,7 +233,12 @@ std::optional<std::string> RecordIndex::read_record_file(const std::filesystem::
     if (record_name.native().ends_with(run.name_suffix_)) return run.read_record_file(file_name, has_timed_out);
   }
   std::exception_ptr read_error;
-  for (const auto& [entry, archive_index] : copies_) {
+  Cycle cycle = 0;
+  const std::string_view stem =
+      std::string_view(record_name.native()).substr(0, record_name.native().size() - name_suffix_.size());
+  std::from_chars(stem.data() + (stem.rfind('_') + 1), stem.data() + stem.size(), cycle);
+  const auto get_cycle = [](const Copy& copy) { return copy.entry.key.trigger_cycle; };
+  for (const auto& [entry, archive_index] : std::ranges::equal_range(copies_, cycle, std::greater(), get_cycle)) {
     const std::filesystem::path relative_path = get_relative_path(entry.key);
     if (entry.stage != RecordStage::kComplete || archive_index < 0 ||
         relative_path.filename().concat(name_suffix_) != record_name)

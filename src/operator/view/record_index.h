@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "nodes/archive/catalog_entry.h"
@@ -13,6 +14,11 @@ class RecordIndex {
  public:
   /// Includes the records of the directory's ended runs. `plant` outlives the index.
   RecordIndex(const PlantDirectory& directory, const PlantConfig& plant, std::string name_suffix = {});
+
+  RecordIndex(RecordIndex&&) = default;
+
+  /// Returns true only if a new index would be the same. It reads no file's content.
+  [[nodiscard]] bool is_current() const;
 
   /// Lists at most `limit` records from position `offset`, newest trigger first, each in its best state on any archive.
   /// Omits those that an archive has deleted for retention.
@@ -39,6 +45,10 @@ class RecordIndex {
   /// With each entry, what its name gets appended. Of the records of ended runs, only those that differ are listed.
   [[nodiscard]] std::vector<std::pair<const CatalogEntry*, std::string_view>> list_entries() const;
 
+  /// Adds the entries of an index file, unless its read hangs.
+  [[nodiscard]] bool add_copies(const std::filesystem::path& path, int archive_index);
+
+  PlantDirectory directory_;
   const PlantConfig& plant_;
   /// Includes the units and sensors that the plant may have had in an earlier run.
   Layout layout_;
@@ -48,6 +58,10 @@ class RecordIndex {
   /// Empty, except in the index of an ended run.
   std::string name_suffix_;
   std::vector<RecordIndex> ended_runs_;
+  /// The result of list_entries().
+  std::vector<std::pair<const CatalogEntry*, std::string_view>> entries_;
+  /// By index file, its version before it was read; nullopt if that does not identify the content.
+  std::map<std::filesystem::path, std::optional<std::string>> file_versions_;
 };
 
 }  // namespace peerex
