@@ -188,3 +188,29 @@ def test_short_run_does_not_pass_a_loop_that_is_unstable_between_stations(gain_p
         regulator.reactive_power_gain_per_s = {gain_per_s}
         event = [{{ at_ms = 10, type = "station_setpoint", mode = "reactive_power", value_pu = 0.05 }}]"""
     assert list_violations(text, expected_status) == set()
+
+
+def test_station_out_of_step_does_not_fail_the_joint_control_of_another():
+    text = """duration_ms = 20000
+        grid.shared_ratio = 0.5
+        plant.station_count = 2
+        plant.unit_count = 1
+        event = [{ at_ms = 50, type = "station_setpoint", target = "s1", mode = "bus_voltage", value_pu = 0.988 },
+                 { at_ms = 1445, type = "grid_fault", target = "s2", reactance_pu = 0.01, duration_ms = 600 }]"""
+    summary = run_peerex("run", write_scenario(text), "--output", "run", "--runtime", "inprocess", "--jobs", 1,
+                         expected_status=1).stdout
+    assert "Verdict: outside" in summary
+
+
+def test_reclosing_out_of_phase_does_not_fail_another_station():
+    text = """duration_ms = 9000
+        grid.shared_ratio = 0.5
+        event = [{ at_ms = 1075, type = "line_trip", target = "s2", line = 1, duration_ms = 1400 }]
+        [[station]]
+        plant.unit_count = 1
+        generator.active_power_pu = 0.5
+        [[station]]
+        plant.unit_count = 1
+        generator.active_power_pu = 0.2
+        grid.lines = [{ r_pu = 0.01, x_pu = 0.1 }]"""
+    assert list_violations(text, 1, "s1") == set()

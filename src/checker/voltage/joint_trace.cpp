@@ -148,12 +148,17 @@ std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence, const 
   return samples;
 }
 
-IntervalSet find_order_outages(const StationEvidence& station, std::span<const SetpointChange> setpoints) {
-  IntervalSet outages;
+IntervalSet find_joint_times(std::span<const SetpointChange> setpoints) {
+  IntervalSet times;
   for (auto change = setpoints.begin(); change != setpoints.end(); ++change) {
     if (is_joint(change->setpoint.mode))
-      outages.add({change->time_ns, change + 1 != setpoints.end() ? (change + 1)->time_ns : kNever});
+      times.add({change->time_ns, change + 1 != setpoints.end() ? (change + 1)->time_ns : kNever});
   }
+  return times;
+}
+
+IntervalSet find_order_outages(const StationEvidence& station, std::span<const SetpointChange> setpoints) {
+  IntervalSet outages = find_joint_times(setpoints);
   for (const NodeId gateway : get_role_nodes(station.layout, NodeRole::kGateway)) {
     if (outages.empty()) break;
     const NodeFaults& faults = station.faults.get_node(gateway);

@@ -60,6 +60,9 @@ struct JointSample {
 [[nodiscard]] std::vector<JointSample> read_joint_samples(const UnitEvidence& evidence,
                                                           const StationDisturbances& disturbances);
 
+/// Returns when a unit with `setpoints` is in a joint mode.
+[[nodiscard]] IntervalSet find_joint_times(std::span<const SetpointChange> setpoints);
+
 /// Returns when the unit is in a joint mode, and faults leave no gateway that works and reaches every unit.
 [[nodiscard]] IntervalSet find_order_outages(const StationEvidence& station, std::span<const SetpointChange> setpoints);
 

@@ -4,6 +4,7 @@
 
 #include "checker/limits.h"
 #include "checker/voltage/carried_trace.h"
+#include "checker/voltage/joint_trace.h"
 #include "checker/voltage/remote_stations.h"
 #include "config/unit_ids.h"
 #include "core/error.h"
@@ -17,6 +18,10 @@ namespace {
 constexpr double kMinRejectedPeriodMs = 10'000;
 /// The disturbances before a window that starts in the middle of a run are unknown.
 constexpr double kUnknownAllowancePu = 1;
+/// A fault through a higher reactance lowers its own station's bus by less than kMinCausePu.
+constexpr double kMaxSwingReactancePu = 10;
+/// A rotor needs less than this to slip a pole.
+constexpr TimeNs kSlipDurationNs = kSecond;
 
 /// Returns whether the profile changed by kMinCausePu, or its equivalent in frequency, in kFailureWindowNs up to
 /// `time_ns`.
@@ -246,6 +251,10 @@ void StationDisturbances::add_remote_stations(const StationEvidence& station, In
     const TimeNs end_ns = event.start_ns + event.duration_ns;
     if (event.type != EventType::kLoadRejection) {
       add_event(station, {&event, {event.start_ns, end_ns}}, response_ns);
+      if (event.type == EventType::kGridFault && event.reactance_pu > kMaxSwingReactancePu) continue;
+      for (const TimeNs time_ns : {event.start_ns, end_ns}) {
+        if (time_ns < kNever) remote_swings.add({time_ns, time_ns + kFailureWindowNs});
+      }
       continue;
     }
     const TimeInterval interval{get_remote_breaker_time_ns(station.plant, event.start_ns),
@@ -267,12 +276,14 @@ void StationDisturbances::add_remote_stations(const StationEvidence& station, In
     for (const TimeNs time_ns : trace.breaker_changes_ns) own_switchings.add({time_ns - station.cycle_ns, time_ns + 1});
   }
   for (const TimeInterval& report : traces.front().remote_failure_times) {
-    // A rotor needs less than this to slip, and the exchange after the report has the opened breaker of a trip.
-    constexpr TimeNs kSlipDurationNs = kSecond;
+    // The exchange after the report has the opened breaker of a trip.
     const TimeNs end_ns = std::min(report.end_ns + response_ns, report.start_ns < trip_ns ? trip_ns : kNever);
     if (!is_negligible(station, {std::max<TimeNs>(report.start_ns - kSlipDurationNs, 0), end_ns}))
       remote_failures.add(report);
   }
+  // A machine out of step beats faster than the gateways sample, so the orders depend on the phases of the statuses.
+  for (const MachineTrace& trace : traces)
+    twin_diverged |= (remote_failures.widen(kSlipDurationNs, 0) & find_joint_times(trace.setpoints)).widen(0, kControlLossSettlingNs);
   GridSourceCursor source(scenario);
   remote_changes_pu_ = compute_remote_changes_pu(
       station, traces, (causes | large_switchings | grid_faults).widen(0, response_ns) | own_switchings,
@@ -413,6 +424,8 @@ double DisturbanceAllowance::add_row(TimeNs time_ns, const MachineObservation& r
                        ? fault_gain_pu_ + (is_switching ? std::max(gain_pu, transient_dip_pu) : 0)
                        : 0;
   double floor_pu = fault_gain_pu_;
+  if (row.breaker_closed != 0 && disturbances_.remote_swings.contains(time_ns))
+    floor_pu = std::max(floor_pu, disturbances_.get_remote_change_pu(time_ns));
   for (const Episode& failure : failures_) {
     if (failure.interval.contains(time_ns)) floor_pu = std::max(floor_pu, failure.max_value);
   }

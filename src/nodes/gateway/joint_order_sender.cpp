@@ -45,6 +45,7 @@ JointOrderSender::JointOrderSender(const BootContext& context, Participant& part
       participant_(participant),
       monitor_(monitor),
       coordinator_(context.plant),
+      fault_filter_(context.plant),
       // Gateways that boot together take turns.
       next_send_time_(layout_.get_role_index(context.node) * kPeriodCycles / 2),
       ordered_versions_(layout_.unit_count) {}
@@ -71,7 +72,7 @@ void JointOrderSender::step(std::int64_t now) {
   if (!order) return;
   const Setpoint target{.value_pu = order->target.value_pu, .mode = order->target.mode};
   const bool is_new_target = std::exchange(target_, target) != target;
-  JointOrderMessage message{.order = *order, .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) {
+  JointOrderMessage message{.order = fault_filter_.filter_order(*order, units, now), .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) {
                                                return cycle.has_value();
                                              })};
   for (const UnitId unit : get_unit_ids(layout_)) {
