@@ -54,7 +54,7 @@ def test_breach_that_no_page_watched_is_drawn_at_its_true_height():
         plant.wait_for_time(plant.inject_fault("crash", "gateway1", "duration_ms=50") + 500)
         with open_console(plant.get_url("/#/network")) as console:
             console.wait_for_text("#breaches tr.high", "Deadline missed")
-            latencies_a_us, _, deadlines_us = wait_for_chart(console, lambda *columns: True)
+            latencies_a_us, _, deadlines_us, _ = wait_for_chart(console, lambda *columns: True)
             breaches = "".join(console.read_texts("#breaches tr.high"))
             console.open_page("unit/u01")
             console.select_option("#trend-window", "run")
@@ -87,6 +87,39 @@ def test_messages_of_a_crashed_or_isolated_node_do_not_count_as_lost():
     assert (network["lans"][1]["lost_count"], network["first_copy"]["lost_count"]) == (0, 0)
 
 
+def test_latency_chart_of_a_ring_has_the_first_copy():
+    settings = ["topology=hsr-ring", "unit_uplink_delay_us=120", "trunk_delay_us=120"]
+    with (start_plant(*SMALL_PLANT, *(f"--set=network.{setting}" for setting in settings)) as plant,
+          open_console(plant.get_url("/#/network")) as console):
+        columns = wait_for_chart(console, lambda *columns: remove_gaps(columns[-1]))
+        lan_a_us, lan_b_us, _, first_copy_us = (max(remove_gaps(column)) for column in columns)
+        expected_us = max(pair[1] for pair in remove_gaps(plant.fetch_json("network/trend")["columns"]["latency_us"]))
+        assert first_copy_us == pytest.approx(expected_us, rel=0.1)
+        assert first_copy_us < min(lan_a_us, lan_b_us)
+
+
+def test_return_to_a_snapshot_removes_the_result_of_the_ended_run(plant, console):
+    plant.run_command("snapshot", "save", "exercise")
+    console.open_page("unit/u01")
+    console.enter_setpoint("1.004")
+    console.confirm_write()
+    console.wait_for_text("#setpoint-result", "Acknowledged")
+    plant.run_command("snapshot", "restore", "exercise")
+    console.wait_for_text("#connection", "from exercise")
+    console.wait_for_text("#readings", "Setpoint\n1.0000")
+    assert console.read_texts("#setpoint-result") == [""]
+
+
+def test_active_alarm_is_the_newest_row_of_the_folded_log(plant, console):
+    start_ms = plant.inject_fault("pause", "u01.c1", "duration_ms=30", "repeat_count=5", "repeat_interval_ms=100")
+    plant.wait_for_time(start_ms + 600)
+    plant.wait_for_time(plant.inject_fault("crash", "u02.b1") + 600)
+    plant.inject_fault("pause", "u01.c1")
+    console.open_page("alarms")
+    console.wait_for_text("#alarm-log tbody tr:first-child", "u01.c1", "Raised")
+    console.wait_for_text("#alarm-log tbody tr", "u01.c1", "Raised", "5 times")
+
+
 def test_cut_trunks_are_named_and_show_no_traffic_and_no_latency(plant, console):
     console.open_page("network")
     plant.inject_fault("link_down", "a.hall/up")
@@ -108,7 +141,7 @@ def test_cut_trunks_are_named_and_show_no_traffic_and_no_latency(plant, console)
     assert not any("Breaker open" in text for text in console.read_texts(".unit"))
     console.open_page("network")
     plant.run_command("clear")
-    latencies_a_us, latencies_b_us, _ = wait_for_chart(console, lambda first, second, _: first[-2] and second[-2])
+    latencies_a_us, latencies_b_us, *_ = wait_for_chart(console, lambda first, second, *_: first[-2] and second[-2])
     assert latencies_a_us[:-1].count(None) >= latencies_b_us[:-1].count(None) > 0
     console.wait_for_text("#breaches tr.high", "Lost on both LANs")
 

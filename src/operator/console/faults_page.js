@@ -126,6 +126,8 @@ function createFaultRow(title, template, unitName, output) {
 export function createFaultsPage(unitName) {
   const unit = createElement("select");
   const output = createElement("output", { id: "fault-result" });
+  const clearResult = () => (output.value = output.className = "");
+  output.addEventListener("run-end", clearResult);
   const active = createBlock("stack");
   unit.addEventListener("change", () => location.assign(`#/faults/${unit.value}`));
   const rows = Object.entries(FAULTS).map(([title, event]) => createFaultRow(title, event, unitName || "u01", output));
@@ -142,7 +144,10 @@ export function createFaultsPage(unitName) {
     async update(status) {
       if (unitName) requireUnit(status, unitName);
       updateUnitOptions(unit, status.units, unitName);
+      const previousFirstCycle = listing.first_cycle;
       listing = await fetchJson("faults");
+      // The result of a request is about its run.
+      if (previousFirstCycle !== 0 && previousFirstCycle !== listing.first_cycle) clearResult();
       const { faults, total_count } = listing;
       const headings = ["Fault", "Target", "Start", "End", ""];
       const faultTable = createTable(headings, faults.map(createActiveFaultRow), "No fault is active or scheduled.");

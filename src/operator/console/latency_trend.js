@@ -64,11 +64,11 @@ function createSpanRow({ startMs, endMs, peak, condition }) {
 export function createLatencyTrend() {
   const chart = createTrendChart(
     "Worst control latency (µs, logarithmic)",
-    ["LAN A", "LAN B", "Deadline"],
+    ["LAN A", "LAN B", "Deadline", "First copy"],
     "network/trend",
     "run",
   );
-  const caption = "Red: late or lost on both LANs. Amber: lost on one. A gap: no sample or command arrived.";
+  const caption = "The deadline applies to the first copy of each message. Red: late or lost on both LANs. Amber: lost on one. A gap: no sample or command arrived.";
   chart.element.append(createElement("p", { class: "muted" }, caption));
   const list = createBlock("short");
   list.id = "breaches";
@@ -85,13 +85,16 @@ export function createLatencyTrend() {
       const trend = await chart.fetchTrend();
       const spans = removeImpliedSpans(CONDITIONS.flatMap((condition) => findSpans(trend, condition, deadlineUs)));
       const latencies = [listMaxima(trend, "latency_a_us"), listMaxima(trend, "latency_b_us")];
-      const plotted = [deadlineUs, ...latencies.flat().filter((value) => value !== null)];
-      chart.drawSeries(trend, [...latencies, latencies[0].map(() => deadlineUs)], {
+      // On a ring, each LAN is the slower one for some receiver.
+      const firstCopies = listMaxima(trend, "latency_us");
+      const plotted = [deadlineUs, ...[...latencies, firstCopies].flat().filter((value) => value !== null)];
+      chart.drawSeries(trend, [...latencies, latencies[0].map(() => deadlineUs), firstCopies], {
         // On a linear scale, one long delay would hide the deadline and every lesser breach.
         logscale: true,
         valueRange: [Math.min(...plotted) / 2, 2 * Math.max(...plotted)],
         digitsAfterDecimal: 1,
-        colors: ["#1d242b", "#2f6fa8", "#8a8468"],
+        colors: ["#7d8790", "#2f6fa8", "#8a8468", "#1d242b"],
+        series: { "First copy": { strokeWidth: 2 } },
         underlayCallback: makeSpanPainter(spans),
       });
       const rows = [...spans].reverse().sort((first, second) => second.endMs - first.endMs);

@@ -39,6 +39,8 @@ const ROUTES = new Map([
 let currentPage;
 /** The address has named no page. */
 let isDefaultRoute = false;
+/** @type {number | undefined} That of the last status; 0 before any return to a snapshot. */
+let runNumber;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -81,10 +83,21 @@ function showPageError(message) {
   getElement("page").classList.toggle("disconnected", message !== "");
 }
 
+/** A return to a snapshot undoes what the page's results describe. @param {import("./types").PlantStatus} status */
+function discardEndedRun({ run }) {
+  // A gateway on several hosts has not learned the run yet.
+  if (run === null) return;
+  const previousNumber = runNumber;
+  runNumber = run?.number ?? 0;
+  if (previousNumber === undefined || previousNumber === runNumber) return;
+  for (const output of document.querySelectorAll("output")) output.dispatchEvent(new Event("run-end"));
+}
+
 /** Returns the status and the alarms, or null if no gateway gives them. */
 async function refreshHeader() {
   const status = await fetchStatus();
   refreshSession();
+  if (status) discardEndedRun(status);
   if (status) updateStations(status);
   if (status?.cascade && isDefaultRoute) location.replace("#/stations");
   /** @type {import("./types").Alarms | null} */

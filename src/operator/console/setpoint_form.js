@@ -107,6 +107,7 @@ export function createSetpointForm(subject, path, className = "stack") {
     output.className = severity;
     output.value = text;
   }
+  output.addEventListener("run-end", () => showResult(""));
 
   /** @param {Request} request */
   async function sendSetpoint(request, isStep = false) {

@@ -50,10 +50,45 @@ class RowList {
   std::map<AlarmKey, std::size_t> latest_indices_;
 };
 
+/// Returns until when each of `link_rows` shows its link as down, unless a later row clears it. A gateway that loses
+/// power ends its alarms without a row, and then vouches only for the time until its last entry.
+std::vector<TimeNs> list_link_end_times(std::span<const AlarmRow> link_rows, std::span<const AlarmLogEntry> entries,
+                                        const DownLinks& down_links) {
+  std::map<NodeId, std::uint32_t> last_incarnations;
+  std::map<std::pair<NodeId, std::uint32_t>, TimeNs> last_times_ns;
+  for (const AlarmRow& row : link_rows) {
+    for (const NodeId observer : row.observers) last_incarnations.try_emplace(observer);
+  }
+  for (const AlarmLogEntry& entry : entries) {
+    if (!last_incarnations.contains(entry.observer)) continue;
+    last_incarnations[entry.observer] = entry.incarnation_hash;
+    last_times_ns[{entry.observer, entry.incarnation_hash}] = entry.time_ns;
+  }
+  std::vector<TimeNs> end_times_ns;
+  std::map<AlarmKey, TimeNs> link_end_times_ns;
+  for (const AlarmRow& row : link_rows) {
+    TimeNs& end_ns = link_end_times_ns.try_emplace(row.key, -kNever).first->second;
+    for (std::size_t index = 0; index < row.observers.size(); ++index) {
+      const std::uint32_t incarnation = row.reports[index].incarnation_hash;
+      const bool can_be_active = last_incarnations[row.observers[index]] == incarnation &&
+                                 (!down_links || down_links->contains({row.key, row.observers[index]}));
+      end_ns = std::max(end_ns, can_be_active ? kNever : last_times_ns[{row.observers[index], incarnation}]);
+    }
+    if (!row.is_active) end_ns = -kNever;
+    end_times_ns.push_back(end_ns);
+  }
+  return end_times_ns;
+}
+
 /// The link_down rows that can explain the entries of one moment.
 class LinkWindow {
  public:
-  LinkWindow(std::span<AlarmRow> link_rows, TimeNs spread_ns) : later_rows_(link_rows), spread_ns_(spread_ns) {}
+  /// `end_times_ns` is the result of list_link_end_times().
+  LinkWindow(std::span<AlarmRow> link_rows, std::vector<TimeNs> end_times_ns, TimeNs spread_ns)
+      : first_row_(link_rows.data()),
+        later_rows_(link_rows),
+        end_times_ns_(std::move(end_times_ns)),
+        spread_ns_(spread_ns) {}
 
   /// Returns the row that explains `entry`, or nullptr. The entries come in the order of time.
   AlarmRow* find_row(const PlantConfig& plant, const AlarmLogEntry& entry) {
@@ -115,7 +150,8 @@ class LinkWindow {
     for (AlarmRow* row : std::views::reverse(rows)) {
       // The link was up again when this alarm was raised.
       if (!row->is_active && entry.change.active != 0 && row->time_ns <= entry.time_ns) break;
-      if (get_distance_ns(row) > spread_ns_) return nearest == nullptr && row->is_active ? row : nearest;
+      if (get_distance_ns(row) > spread_ns_)
+        return nearest == nullptr && entry.time_ns <= end_times_ns_[row - first_row_] ? row : nearest;
       if (row->is_active == (entry.change.active != 0) &&
           (nearest == nullptr || get_distance_ns(row) < get_distance_ns(nearest))) {
         nearest = row;
@@ -124,7 +160,9 @@ class LinkWindow {
     return nearest;
   }
 
+  const AlarmRow* first_row_;
   std::span<AlarmRow> later_rows_;
+  std::vector<TimeNs> end_times_ns_;
   TimeNs spread_ns_;
   std::map<AlarmKey, std::vector<AlarmRow*>> links_;
   std::array<std::unordered_multimap<DeviceId, const Link*>, kLanCount> links_by_device_;
@@ -137,13 +175,13 @@ class LinkWindow {
 }  // namespace
 
 std::size_t append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
-                            std::vector<AlarmRow>& rows) {
+                            std::vector<AlarmRow>& rows, const DownLinks& down_links) {
   const TimeNs spread_ns = kReportSpreadCycles * from_us(plant.timing.cycle_us);
   RowList links(plant.layout, spread_ns);
   for (const AlarmLogEntry& entry : entries) {
     if (entry.change.alarm == Alarm::kLinkDown) links.add_entry(entry);
   }
-  LinkWindow window(links.rows, spread_ns);
+  LinkWindow window(links.rows, list_link_end_times(links.rows, entries, down_links), spread_ns);
   RowList others(plant.layout, spread_ns);
   for (const AlarmLogEntry& entry : entries) {
     if (entry.change.alarm == Alarm::kLinkDown) continue;
@@ -178,11 +216,13 @@ std::vector<AlarmKey> list_causes(const PlantConfig& plant, std::span<const Alar
   return causes;
 }
 
-std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries) {
+std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
+                                       const DownLinks& down_links) {
   std::vector<AlarmRow> rows;
   while (!entries.empty()) {
     const auto run_end = std::ranges::upper_bound(entries, entries[0].first_cycle, {}, &AlarmLogEntry::first_cycle);
-    append_run_rows(plant, {entries.begin(), run_end}, rows);
+    const bool is_present_run = entries[0].first_cycle == plant.timing.first_cycle;
+    append_run_rows(plant, {entries.begin(), run_end}, rows, is_present_run ? down_links : std::nullopt);
     entries = {run_end, entries.end()};
   }
   return rows;

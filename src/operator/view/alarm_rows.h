@@ -63,11 +63,15 @@ struct AlarmRow {
   std::map<Alarm, std::set<NodeId>> consequences;
 };
 
+/// The link_down alarms that are active now, each with an observer; nullopt if they are unknown.
+using DownLinks = std::optional<std::set<std::pair<AlarmKey, NodeId>>>;
+
 /// Returns the rows of `entries`; both are oldest first. Each entry is part of exactly one row.
-[[nodiscard]] std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries);
+[[nodiscard]] std::vector<AlarmRow> build_alarm_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
+                                                     const DownLinks& down_links);
 
 /// As build_alarm_rows(), for the entries of one run. Returns how often it examined a link as the cause of an entry.
 std::size_t append_run_rows(const PlantConfig& plant, std::span<const AlarmLogEntry> entries,
-                            std::vector<AlarmRow>& rows);
+                            std::vector<AlarmRow>& rows, const DownLinks& down_links = {});
 
 }  // namespace peerex

@@ -60,7 +60,8 @@ void PlantModel::add_alarm_entries(std::span<const AlarmLogEntry> entries) {
 
 const std::shared_future<std::vector<AlarmRow>>& PlantModel::share_alarm_rows() const {
   if (!alarm_rows_.valid())
-    alarm_rows_ = std::async(std::launch::deferred, build_alarm_rows, std::cref(plant_), alarm_log_.list_entries());
+    alarm_rows_ =
+        std::async(std::launch::deferred, build_alarm_rows, std::cref(plant_), alarm_log_.list_entries(), down_links_);
   return alarm_rows_;
 }
 
@@ -231,8 +232,15 @@ void PlantModel::remove_reports_of_dead_nodes() {
 
 void PlantModel::find_causes() {
   std::vector<AlarmKey> down_links;
+  DownLinks::value_type link_reports;
   for (const auto& [key, group] : alarms_) {
-    if (key.alarm == Alarm::kLinkDown) down_links.push_back(key);
+    if (key.alarm != Alarm::kLinkDown) continue;
+    down_links.push_back(key);
+    for (const NodeId observer : group.observers) link_reports.emplace(key, observer);
+  }
+  if (!view_.is_interrupted && down_links_ != link_reports) {
+    down_links_ = std::move(link_reports);
+    alarm_rows_ = {};
   }
   for (auto& [key, group] : alarms_) {
     for (const NodeId observer : group.observers) {

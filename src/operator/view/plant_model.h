@@ -131,6 +131,8 @@ class PlantModel {
   std::uint32_t alarm_mask_ = 0;
   std::vector<UnitAlarms> unit_alarms_;
   AlarmLog alarm_log_;
+  /// Those of the last view that was not interrupted.
+  DownLinks down_links_;
   mutable std::shared_future<std::vector<AlarmRow>> alarm_rows_;
 };
 

@@ -212,5 +212,40 @@ TEST_F(AlarmRowsTest, HighPriorityRowsFoldOnlyIfSimultaneousOrOfOneSubject) {
                           "+disk_error 1x1", "+disk_error 1x1", "+disk_error 1x1", "+bridge_holding 5x5"));
 }
 
+TEST_F(AlarmRowsTest, ActiveAlarmIsNotFoldedIntoItsEndedOccurrences) {
+  for (int index = 0; index < 5; ++index) add_occurrence(1000 * index);
+  add_row(6000, true, {2}, {Alarm::kDiskError, 1});
+  add_row(7000, true);
+  EXPECT_THAT(list_folded_rows(), ElementsAre("+node_dead 1x1", "+disk_error 1x1", "-node_dead 5x1", "+node_dead 5x1"));
+  add_row(8000, false);
+  EXPECT_THAT(list_folded_rows(), ElementsAre("+disk_error 1x1", "-node_dead 6x1", "+node_dead 6x1"));
+}
+
+TEST_F(AlarmRowsTest, LinkExplainsLaterAlarmsOnlyWhileAGatewayThatNamedItRuns) {
+  const NodeId gateway = plant_.layout.get_node(NodeRole::kGateway, kNoUnit, 0);
+  const DownLinks::value_type link_reports{{{Alarm::kLinkDown, 1}, gateway}};
+  std::vector<AlarmLogEntry> entries;
+  const auto add_entry = [&](double time_ms, NodeId observer, std::uint32_t incarnation_hash, Alarm alarm) {
+    entries.push_back({.first_cycle = plant_.timing.first_cycle,
+                       .time_ns = from_ms(time_ms),
+                       .incarnation_hash = incarnation_hash,
+                       .observer = observer,
+                       .change = {.subject = 1, .alarm = alarm, .active = 1}});
+  };
+  const auto has_path_row = [&](const DownLinks& down_links) {
+    return std::ranges::any_of(build_alarm_rows(plant_, entries, down_links),
+                               [](const AlarmRow& row) { return row.key.alarm == Alarm::kPathDown; });
+  };
+  add_entry(1000, gateway, 1, Alarm::kLinkDown);
+  add_entry(5000, 2, 1, Alarm::kPathDown);
+  EXPECT_FALSE(has_path_row(link_reports));
+  EXPECT_TRUE(has_path_row(DownLinks::value_type()));
+  add_entry(9000, gateway, 2, Alarm::kLinkDown);
+  EXPECT_TRUE(has_path_row(link_reports));
+  entries.back().incarnation_hash = 1;
+  entries.back().change.active = 0;
+  EXPECT_FALSE(has_path_row(DownLinks::value_type()));
+}
+
 }  // namespace
 }  // namespace peerex
