@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include "cli/stored_run_options.h"
-#include "core/command_text.h"
 #include "core/file_lock.h"
 #include "history/evidence_error.h"
 #include "history/recovery.h"
@@ -39,7 +38,7 @@ int check_run_directory(const std::filesystem::path& run_directory, int job_coun
   // Only a killed plant is waited for: an `up` can follow a `down` at once, and move the run.
   if (plant.is_running() && (plant.is_running(kLockTimeout) || !has_unfinished_history(run_directory)))
     throw EvidenceError("the plant in {} is still running; {} stops it", run_directory.string(),
-                        format_plant_command("down", run_directory));
+                        plant.format_command("down"));
   if (!plant.list_stations().empty() && !plant.read_state().has_finished)
     throw EvidenceError("the cascade in {} was killed or has failed, so it has no verdict", run_directory.string());
   if (is_cascade_directory(run_directory)) {

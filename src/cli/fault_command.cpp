@@ -16,7 +16,12 @@ json parse_value(const std::string& text) {
   return !text.empty() && *end == '\0' && std::isfinite(number) ? json(number) : json(text);
 }
 
-void print_faults(const json& reply) {
+std::string format_clear_command(const PlantDirectory& directory, const std::string& arguments) {
+  const std::string station = directory.find_cascade() ? " --station " + directory.get_path().filename().string() : "";
+  return directory.format_command("clear" + arguments + station);
+}
+
+void print_faults(const PlantDirectory& directory, const json& reply) {
   for (const json& fault : reply["faults"]) {
     const std::string target = fault["target"];
     const double start_ms = fault["start_ms"];
@@ -29,8 +34,9 @@ void print_faults(const json& reply) {
     } else if (end_ms == start_ms) {
       fmt::print("at {:.3f} ms\n", start_ms);
     } else {
-      fmt::print("from {:.3f} ms until {}\n", start_ms,
-                 end_ms.is_null() ? "`peerex clear`" : fmt::format("{:.3f} ms", end_ms.get<double>()));
+      fmt::print(
+          "from {:.3f} ms until {}\n", start_ms,
+          end_ms.is_null() ? format_clear_command(directory, "") : fmt::format("{:.3f} ms", end_ms.get<double>()));
     }
   }
   const std::size_t unlisted_count = reply["total_count"].get<std::size_t>() - reply["faults"].size();
@@ -53,12 +59,10 @@ class FaultCommand : public PlantCommand {
     directory.require_running();
     const json reply = receive_simulator_reply(
         send_simulator_request(directory, SimulatorCommand::kFault, {{"event", make_event()}}).get());
-    print_faults(reply);
+    print_faults(directory, reply);
     // A plant that an earlier release started replies without `id` and `cancelled`.
     if (reply.contains("id") && type_ != get_name(EventType::kTriggerRecord)) {
-      const std::string station =
-          directory.find_cascade() ? " --station " + directory.get_path().filename().string() : "";
-      fmt::print("{} ends or cancels this.\n", directory.format_command("clear --id " + reply["id"].dump() + station));
+      fmt::print("{} ends or cancels this.\n", format_clear_command(directory, " --id " + reply["id"].dump()));
     }
     return 0;
   }
@@ -100,7 +104,8 @@ class ClearCommand : public PlantCommand {
     directory.require_running();
     json request{{"targets", targets_}, {"type", type_}, {"all", selects_all_}};
     if (id_) request["id"] = *id_;
-    print_faults(receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kClear, request).get()));
+    print_faults(directory,
+                 receive_simulator_reply(send_simulator_request(directory, SimulatorCommand::kClear, request).get()));
     return 0;
   }
 

@@ -54,7 +54,11 @@ bool needs_longer_run(const CheckResult& result) {
 BatchJson describe_case_run(const CheckResult& result, const PlantConfig& plant) {
   BatchJson run = describe_run_result(result);
   describe_consequence(result, plant, run);
-  run["is_beyond_premise"] = std::ranges::any_of(result.units, has_exceeded_premise);
+  // Only joint control's own clauses know that it needs a gateway.
+  const bool has_excused_breach = std::ranges::any_of(
+      result.get_promise(Promise::kVoltage).violations,
+      [](const Violation& violation) { return !violation.is_within_premise && !is_machine_finding(violation); });
+  run["is_beyond_premise"] = has_excused_breach || std::ranges::any_of(result.units, has_exceeded_premise);
   run[kNeedsLongerRunKey] = needs_longer_run(result);
   return run;
 }

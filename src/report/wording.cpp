@@ -227,9 +227,12 @@ std::string describe_interval(TimeNs start_ns, TimeNs end_ns) {
   return fmt::format("from {} to {} ms", round_ms(start_ns), round_ms(end_ns));
 }
 
+bool is_machine_finding(const Violation& violation) {
+  return std::ranges::count(kMachineFindings, violation.clause, &MachineFinding::clause) > 0;
+}
+
 std::string describe_violation(const Violation& violation) {
-  const bool is_machine_finding = std::ranges::count(kMachineFindings, violation.clause, &MachineFinding::clause) > 0;
-  const char* const suffix = is_machine_finding ? " (outside)" : " (beyond the premise)";
+  const char* const suffix = is_machine_finding(violation) ? " (outside)" : " (beyond the premise)";
   return fmt::format("{} {}{}: {}", violation.node, describe_interval(violation.start_ns, violation.end_ns),
                      violation.is_within_premise ? "" : suffix, violation.message);
 }

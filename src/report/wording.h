@@ -26,6 +26,8 @@ namespace peerex {
 [[nodiscard]] std::string describe_figures(Promise promise, const CheckResult& result);
 [[nodiscard]] std::string describe_interval(TimeNs start_ns, TimeNs end_ns);
 [[nodiscard]] std::string describe_violation(const Violation& violation);
+/// Returns whether `violation` can be `outside` without any fault, as a trip or a limiter can.
+[[nodiscard]] bool is_machine_finding(const Violation& violation);
 /// Returns the facts that qualify the verdict, such as lost records and faults beyond the premise.
 [[nodiscard]] std::vector<std::string> list_notes(const StoredRun& run, const CheckResult& result);
 

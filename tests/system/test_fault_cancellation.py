@@ -84,7 +84,7 @@ def test_fault_accepts_the_reply_of_an_earlier_release():
         with start_peerex("fault", "crash", "u01.c1", "--directory", "plant") as command, listener.accept()[0] as peer:
             peer.recv(65536)
             peer.send(b'{"faults":[{"type":"crash","target":"u01.c1","start_ms":5,"end_ms":null}],"total_count":1}')
-            assert wait_for_exit(command) == "crash u01.c1 from 5.000 ms until `peerex clear`\n"
+            assert wait_for_exit(command) == "crash u01.c1 from 5.000 ms until `peerex clear --directory plant`\n"
     os.close(lock)
 
 
