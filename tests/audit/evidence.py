@@ -81,9 +81,10 @@ class Run:
         self.records = export_table(directory, "records")
         self.alarms = export_table(directory, "alarms")
         self.events = [event for table in scenario.get("event", []) for event in self.expand_event(table)]
-        # The request id and the time in microseconds of each attempt that was declared a retry.
-        self.declared_retries = {(table["request_id"], round(table["at_ms"] * 1000))
-                                 for table in scenario.get("event", []) if table.get("retries") == "retry"}
+        # The kind, the request id, the unit, the gateway and the time in microseconds of each notice.
+        self.notices = {(table["retries"], table["request_id"], table["target"], table["gateway"],
+                         round(table["at_ms"] * 1000)) for table in scenario.get("event", [])
+                        if table.get("retries") in ("expired", "overtaken", "shed")}
 
     def get_unit_settings(self, unit: str) -> dict[str, Any]:
         """Returns the keys of the unit's generator and regulator."""

@@ -159,22 +159,24 @@ def is_superseded_retry(attempt: Attempt, attempts: list[Attempt], premise: Prem
 
 
 def list_lookups(unit: UnitHistory, recorded: list[Attempt]) -> list[Attempt]:
-    """Returns the unacknowledged attempts by which a gateway has closed an id that it had stored. After its notice, it
-    sends a declared retry, which can only find a binding if the id names no version."""
-    return [attempt for attempt in recorded
-            if attempt.reason in ("request_id_expired", "request_id_conflict")
-            and (attempt.request_id, round(attempt.sent_time)) in unit.run.declared_retries
-            and not attempt.request_id.startswith("px-")
-            and any((other.request_id, other.gateway) == (attempt.request_id, attempt.gateway)
-                    and other.reason == "abandoned" and other.replied_time <= attempt.sent_time for other in recorded)]
+    """Returns the notices by which a gateway has expired an id that it had stored."""
+    return [attempt for attempt in recorded if attempt.reason == "abandoned" and (
+        "expired", attempt.request_id, attempt.unit, attempt.gateway, round(attempt.sent_time)) in unit.run.notices]
+
+
+def is_overtaken(unit: UnitHistory, attempt: Attempt) -> bool:
+    """Returns whether it timed out after a notice that a much later write has arrived."""
+    return attempt.reason == "timeout" and any(
+        kind != "expired" and (request_id, target, gateway) == (attempt.request_id, attempt.unit, attempt.gateway)
+        and attempt.sent_time <= time_us <= attempt.replied_time
+        for kind, request_id, target, gateway, time_us in unit.run.notices)
 
 
 def follows_expired_lookup(attempt: Attempt, lookups: list[Attempt], client_attempts: list[Attempt]) -> bool:
     """Returns whether the id has expired after an attempt that its gateway had read late. The history lacks the time of
     that attempt, so the clients' record must show that another request was acknowledged since."""
     if attempt.reason != "request_id_expired" or not any(
-            (lookup.request_id, lookup.reason) == (attempt.request_id, attempt.reason)
-            and lookup.replied_time < attempt.replied_time for lookup in lookups):
+            lookup.request_id == attempt.request_id and lookup.replied_time < attempt.replied_time for lookup in lookups):
         return False
     own = [other for other in client_attempts if other.request_id == attempt.request_id]
     return bool(own) and any(
@@ -252,7 +254,7 @@ def check_progress(unit: UnitHistory, premise: Premise, attempts: list[Attempt])
                 or len(values_by_id[attempt.request_id]) > 1 or end_us >= unit.run.duration_us
                 or attempt.sent_time < unit.get_time_us(unit.list_service_cycles().start)
                 or attempt.reason in ("abandoned", "not_participating")
-                or is_superseded_retry(attempt, attempts, premise)):
+                or is_overtaken(unit, attempt) or is_superseded_retry(attempt, attempts, premise)):
             continue
         if can_reach_quorum(unit, premise, attempt, end_us):
             conditions = premise.get_conditions(attempt.sent_time, end_us)
@@ -295,7 +297,7 @@ def check_setpoints(unit: UnitHistory, premise: Premise, client_attempts: list[A
     lookups = list_lookups(unit, recorded)
     yield from check_progress(unit, premise, [
         attempt for attempt in recorded
-        if attempt not in lookups and not follows_expired_lookup(attempt, lookups, unit_attempts)
+        if not follows_expired_lookup(attempt, lookups, unit_attempts)
         and (encode_value(attempt.value_pu) not in execution_values
              or not is_execution_excused(unit, attempt, recorded, premise))])
     recorded = [attempt for attempt in recorded if attempt.reason != "abandoned"]

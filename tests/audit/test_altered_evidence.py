@@ -263,12 +263,10 @@ def test_altered_record_file_fails(unit, tmp_path, archives, alter_data):
     assert list_failed_clauses(unit) == {"records.false_complete"}
 
 
-@pytest.mark.parametrize("has_notice, is_declared", [(True, True), (True, False), (False, True)])
-def test_only_a_declared_retry_after_a_notice_of_its_gateway_is_a_lookup(unit, has_notice, is_declared):
-    row = unit.run.setpoints[-1] | {"request_id": "stored", "value_pu": "1.003", "result": "unknown", "version": "0"}
-    if has_notice:
-        unit.run.setpoints.append(row | {"sent_us": "100000", "replied_us": "102000", "reason": "abandoned"})
-    unit.run.setpoints.append(row | {"sent_us": "110000", "replied_us": "115000", "reason": "request_id_expired"})
-    if is_declared:
-        unit.run.declared_retries.add(("stored", 110000))
-    assert ("setpoint.not_acknowledged" in list_failed_clauses(unit)) != (has_notice and is_declared)
+@pytest.mark.parametrize("kind, time_us, is_excused",
+                         [("overtaken", 112000, True), ("overtaken", 116000, False), ("expired", 112000, False)])
+def test_only_a_notice_of_a_later_write_before_the_reply_excuses_a_timeout(unit, kind, time_us, is_excused):
+    row = unit.run.setpoints[-1] | {"request_id": "old", "value_pu": "1.003", "result": "unknown", "version": "0"}
+    unit.run.setpoints.append(row | {"sent_us": "110000", "replied_us": "115000", "reason": "timeout"})
+    unit.run.notices.add((kind, "old", row["unit"], row["gateway"], time_us))
+    assert ("setpoint.not_acknowledged" in list_failed_clauses(unit)) != is_excused
