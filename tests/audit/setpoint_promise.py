@@ -176,7 +176,8 @@ def follows_expired_lookup(attempt: Attempt, lookups: list[Attempt], client_atte
     """Returns whether the id has expired after an attempt that its gateway had read late. The history lacks the time of
     that attempt, so the clients' record must show that another request was acknowledged since."""
     if attempt.reason != "request_id_expired" or not any(
-            lookup.request_id == attempt.request_id and lookup.replied_time < attempt.replied_time for lookup in lookups):
+            lookup.request_id == attempt.request_id and lookup.replied_time < attempt.replied_time
+            for lookup in lookups):
         return False
     own = [other for other in client_attempts if other.request_id == attempt.request_id]
     return bool(own) and any(
