@@ -36,5 +36,5 @@ Their first finding needed no patch. Clang 16 caches `std::is_default_constructi
 build refused valid states that GCC's accepted. The archive now tests the expression itself.
 
 With `PEEREX_FUZZ_STEPS` a loaded state is also run. About 20,000 patched node states found link indices of `ReplyLoad` that were saved although they are constants. After that fix, 26,000 more found nothing.
-About 3,500 patched checkpoints found no invalid access, but 5 loaded and then exceeded the timeout in the scheduler or the physics, probably with a forged time. That is open.
+About 3,500 patched checkpoints found no invalid access, but 5 loaded and then exceeded the timeout in the scheduler or the physics, with [a forged time](bugs/forged-checkpoint-time-never-ends.md).
 The sanitizers allow only about 25 node states and 4 checkpoints a second on a loaded core, so this is a shallow search.

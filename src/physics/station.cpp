@@ -223,6 +223,7 @@ class StationPhysics::Implementation {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(time_ns_, awaits_synchronisation_, has_breaker_tripped_, failure_count_, last_grid_, grid_phase_turns_);
+    archive.require(time_ns_ < kNever - cycle_ns_, "the time of the physics is out of range");
     archive(negative_bus_voltages_pu_, schedule_, cascade_, generators_, twin_generators_, plugin_twins_);
     archive(has_joint_control_, twin_coordinator_);
     archive.transfer_fixed(units_);

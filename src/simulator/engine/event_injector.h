@@ -30,6 +30,7 @@ class EventInjector {
 
   /// No event starts or ends before the result, which is at most the end of the run.
   [[nodiscard]] TimeNs get_event_limit_ns() const;
+  [[nodiscard]] TimeNs get_next_event_time_ns() const;
   [[nodiscard]] TimeNs find_next_switching_ns(TimeNs limit_ns) const {
     return timeline_.find_next_switching_ns(limit_ns);
   }
@@ -95,7 +96,6 @@ class EventInjector {
   [[nodiscard]] ProcessFault open_process_fault(const StepFailure& failure);
   /// While events wait for an acknowledgement, the release instant of the next gateway step; otherwise kNever.
   [[nodiscard]] TimeNs get_acknowledgement_limit_ns() const;
-  [[nodiscard]] TimeNs get_next_event_time_ns() const;
 
   SimulatedPlant& plant_;
   NodeExecutor& executor_;

@@ -75,6 +75,7 @@ class PhysicsCoupling {  // NOLINT(clang-analyzer-optin.performance.Padding): it
     prefetch_for_write(&firings_[get_firing_index(step) + unit][bridge_index]);
   }
 
+  [[nodiscard]] std::int64_t get_next_step() const { return next_step_; }
   [[nodiscard]] TimeNs get_next_step_time_ns() const { return next_step_ * cycle_ns_; }
 
   /// Returns whether the next step is due in a segment that ends at end_ns, once every step that releases before

@@ -6,6 +6,22 @@
 namespace peerex {
 namespace {
 
+/// No part of the simulation is this far from the end of a segment.
+constexpr Cycle kMaxSkewCycleCount = 64;
+
+/// The simulator would step whatever lags until it has caught up, so a forged time could keep it busy for years.
+void validate_times(const SimulatedPlant& plant, const EventInjector& injector) {
+  const TimeNs min_time_ns = plant.segment_end_ns - kMaxSkewCycleCount * plant.cycle_ns;
+  const auto is_timer_valid = [&](const SimulatedNode& node) {
+    return node.timer.get_latch_ns() >= min_time_ns && node.timer.get_latch_ns() <= kNever;
+  };
+  const Cycle cycle = floor_div(plant.segment_end_ns, plant.cycle_ns);
+  const Cycle physics_step = plant.physics.get_next_step();
+  if (!std::ranges::all_of(plant.nodes, is_timer_valid) || injector.get_next_event_time_ns() < min_time_ns ||
+      physics_step < cycle - kMaxSkewCycleCount || physics_step > cycle + kMaxSkewCycleCount)
+    throw StateError("a timer, an event or the physics is not at the checkpoint's time");
+}
+
 /// Adds the section's name to the message of a StateError.
 void load_section(const Checkpoint& checkpoint, const std::string& name, const std::function<void(ByteView)>& load) {
   const ByteView bytes = checkpoint.get_section(name);
@@ -132,8 +148,9 @@ void SimulationState::load_checkpoint(const Checkpoint& checkpoint, int job_coun
     throw StateError(fmt::format("the checkpoint at {:.3f} ms is outside the run", to_ms(checkpoint.time_ns)));
   plant.segment_end_ns = checkpoint.time_ns;
   read_section(checkpoint, "simulation", [&](StateReader& archive) { transfer_simulation(archive); });
-  read_section(checkpoint, "network", [&](StateReader& archive) { transfer_network(archive, packets_); });
   read_section(checkpoint, "physics", [&](StateReader& archive) { archive(plant.physics); });
+  validate_times(plant, parts_.injector);
+  read_section(checkpoint, "network", [&](StateReader& archive) { transfer_network(archive, packets_); });
   const std::vector<std::span<const SimulatedNode>> batches = list_node_batches();
   // The disks mostly wait for syncs, so they get a further thread.
   run_parallel_tasks(batches.size() + 1, job_count > 1 ? job_count + 1 : 1, [&](std::size_t index) {

@@ -201,6 +201,20 @@ TEST(Checkpoint, NamesATruncatedSectionInBothRuntimes) {
   }
 }
 
+TEST(Checkpoint, RefusesASectionOfAnotherTime) {
+  InterruptedRun run(parse_scenario(kOneUnit));
+  run.run_until(10 * kMillisecond);
+  const auto earlier_sections = run.get_checkpoint().sections;
+  run.run_until(100 * kMillisecond);
+  for (const char* name : {"physics", "simulation"}) {
+    StateBytes& section = run.get_checkpoint().sections.at(name);
+    const StateBytes intact = std::exchange(section, earlier_sections.at(name));
+    EXPECT_THAT([&] { std::ignore = run.finish_run(); },
+                ThrowsMessage<StateError>(HasSubstr("not at the checkpoint's time")));
+    section = intact;
+  }
+}
+
 TEST(Checkpoint, RefusesAFileOutsideItsNodesDirectory) {
   InterruptedRun run(parse_scenario(kOneUnit));
   run.run_until(100 * kMillisecond);
