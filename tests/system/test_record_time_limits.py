@@ -114,6 +114,18 @@ def test_a_wiped_archive_copies_slow_records_of_one_sensor_in_turn():
     run_peerex("run", scenario, *RUN_ARGUMENTS, "run")
 
 
+def test_triggers_that_the_nodes_have_displaced_are_lost_and_not_stalled():
+    scenario = write_scenario("""
+        duration_ms = 54000
+        plant = {unit_count = 1, sensors_per_unit = 3, bridges_per_unit = 2}
+        recorder = {pre_trigger_ms = 0, post_trigger_ms = 10, sample_rate_hz = 1000}
+        event = [{at_ms = 1, type = "crash", target = "archive*", duration_ms = 50500},
+            {at_ms = 20, type = "trigger_record", target = "u01", repeat_count = 4200, repeat_interval_ms = 12}]
+        """)
+    run_peerex("run", scenario, *RUN_ARGUMENTS, "run")
+    assert ",not_archived," in run_peerex("export", "run", "records").stdout
+
+
 def test_sustained_triggers_get_their_outcomes_within_the_time_limit():
     scenario = write_scenario("""
         duration_ms = 8000

@@ -41,8 +41,7 @@ void read_alarms(NodeId observer, StationEvidence& station) {
   };
   std::map<std::pair<Alarm, NodeId>, TimeNs> raise_times;
   const auto add_change = [&](TimeNs time_ns, const AlarmChange& change) {
-    const bool is_capacity_alarm = change.alarm == Alarm::kCapacityExceeded && change.subject == observer &&
-                                   station.layout.get_role(observer) == NodeRole::kArchive;
+    const bool is_capacity_alarm = change.alarm == Alarm::kCapacityExceeded && change.subject == observer;
     if (change.alarm != Alarm::kNodeDead && change.alarm != Alarm::kBridgeHolding && !is_capacity_alarm) return;
     if (change.subject >= station.layout.get_node_count()) {
       throw EvidenceError("the {} alarm of {} at {} ns has the invalid subject {}", get_name(change.alarm),

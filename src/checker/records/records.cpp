@@ -31,6 +31,8 @@ constexpr TimeNs kRingReserveNs = kSecond;
 constexpr Cycle kDiskFaultDetectionCycleCount = 500;
 /// Of each unit, the triggers whose awaited records a check hands to the next.
 constexpr std::size_t kMaxAwaitedTriggerCount = 256;
+/// A unit's node forgets an older trigger, and raises capacity_exceeded.
+constexpr std::ptrdiff_t kMaxOpenTriggerCount = 4096;
 /// An awaited record with this trigger cycle and the unit's first sensor says that a check had to drop one for good.
 constexpr Cycle kDroppedTriggerCycle = kNoCycle;
 
@@ -382,7 +384,16 @@ class RecordChecker {
     return record.reports.empty() ? station_.window.end_ns : record.reports.front()->time_ns;
   }
 
+  /// Returns when the unit had kMaxOpenTriggerCount later triggers, if the record has been reported as not archived.
+  [[nodiscard]] TimeNs find_displacement_ns(const RecordEvidence& record) const {
+    if (std::ssize(triggers_) <= kMaxOpenTriggerCount || find_not_archived_report(record) == nullptr) return kNever;
+    const auto later =
+        std::ranges::next(triggers_.upper_bound(record.trigger_cycle), kMaxOpenTriggerCount - 1, triggers_.end());
+    return later == triggers_.end() ? kNever : evidence_.get_cycle_start_ns(later->first);
+  }
+
   void check_progress(const RecordEvidence& record) {
+    const TimeNs displacement_ns = find_displacement_ns(record);
     const IntervalSet pending{{record.capture.end_ns, get_archival_ns(record)}};
     IntervalSet fault_free = pending - find_transfer_faults(record.sensor);
     for (const NodeId archive : get_role_nodes(station_.layout, NodeRole::kArchive))
@@ -392,8 +403,11 @@ class RecordChecker {
       if (exceeds_capacity(record, archive)) continue;
       IntervalSet knows_trigger;
       for (const auto& [node, interval, report] : record.knowledge) {
-        knows_trigger |=
-            IntervalSet{interval} - evidence_.get_unhealthy(node) - faults_.find_mutual_outages(node, archive);
+        const bool is_displaced = displacement_ns != kNever && station_.layout.get_unit(node) != kNoUnit &&
+                                  station_.capacity_alarms[node].overlaps({displacement_ns, displacement_ns + kSecond});
+        const TimeNs end_ns = is_displaced ? std::min(displacement_ns, interval.end_ns) : interval.end_ns;
+        knows_trigger |= IntervalSet{{interval.start_ns, end_ns}} - evidence_.get_unhealthy(node) -
+                         faults_.find_mutual_outages(node, archive);
       }
       const IntervalSet able = (fault_free & knows_trigger) - evidence_.get_unhealthy(archive) -
                                faults_.find_mutual_outages(record.sensor, archive) -
