@@ -7,7 +7,8 @@ namespace peerex {
 /// Gives the regulators of a model the orders that gateways without faults would, with the same mean delay.
 class IdealCoordinator {
  public:
-  explicit IdealCoordinator(const PlantConfig& plant) : coordinator_(plant), fault_filter_(plant), units_(plant.units.size()) {}
+  explicit IdealCoordinator(const PlantConfig& plant)
+      : coordinator_(plant), fault_filter_(plant), units_(plant.units.size()) {}
 
   /// `unit.is_limited` is that of this cycle alone. Call it for each unit, and then advance_cycle().
   void update_unit(std::size_t index, const JointUnit& unit);

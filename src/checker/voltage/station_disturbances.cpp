@@ -283,7 +283,8 @@ void StationDisturbances::add_remote_stations(const StationEvidence& station, In
   }
   // A machine out of step beats faster than the gateways sample, so the orders depend on the phases of the statuses.
   for (const MachineTrace& trace : traces)
-    twin_diverged |= (remote_failures.widen(kSlipDurationNs, 0) & find_joint_times(trace.setpoints)).widen(0, kControlLossSettlingNs);
+    twin_diverged |= (remote_failures.widen(kSlipDurationNs, 0) & find_joint_times(trace.setpoints))
+                         .widen(0, kControlLossSettlingNs);
   GridSourceCursor source(scenario);
   remote_changes_pu_ = compute_remote_changes_pu(
       station, traces, (causes | large_switchings | grid_faults).widen(0, response_ns) | own_switchings,

@@ -72,9 +72,9 @@ void JointOrderSender::step(std::int64_t now) {
   if (!order) return;
   const Setpoint target{.value_pu = order->target.value_pu, .mode = order->target.mode};
   const bool is_new_target = std::exchange(target_, target) != target;
-  JointOrderMessage message{.order = fault_filter_.filter_order(*order, units, now), .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) {
-                                               return cycle.has_value();
-                                             })};
+  JointOrderMessage message{
+      .order = fault_filter_.filter_order(*order, units, now),
+      .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) { return cycle.has_value(); })};
   for (const UnitId unit : get_unit_ids(layout_)) {
     if (!is_joint(units[unit].setpoint.mode)) continue;
     const bool is_new_version = std::exchange(ordered_versions_[unit], versions[unit]) != versions[unit];
