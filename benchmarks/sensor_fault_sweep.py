@@ -7,6 +7,7 @@
     sensor_fault_sweep.py show SEED
 
 From seed 1000000, all controllers also restart near a disturbance, and "majority" means all sensors.
+From seed 2000000, each run also has a loaded round rotor and a short circuit, and wrong sensors read 4 to 10% high.
 """
 
 import argparse
@@ -23,26 +24,29 @@ from typing import Any
 FAMILIES = ["healthy", "single", "half", "half", "second_fault", "majority"]
 DURATION_MS = 5000
 FIRST_RESTART_SEED = 1_000_000
+FIRST_HIGH_READING_SEED = 2_000_000
 Result = dict[str, Any]
 
 
-def make_settings(rng: random.Random, sensor_count: int, bridge_count: int) -> list[str]:
+def make_settings(rng: random.Random, sensor_count: int, bridge_count: int, has_loaded_round_rotor: bool) -> list[str]:
     settings = [f"plant = {{unit_count = 1, sensors_per_unit = {sensor_count}, bridges_per_unit = {bridge_count}}}",
                 f"sensor.noise_rms_pu = {rng.choice([0.0005] * 5 + [0, 0.002, 0.005, 0.02])}",
                 f"generator.parameter_spread = {rng.choice([0.05, 0.05, 0.2, 0.5])}",
-                f"generator.active_power_pu = {rng.uniform(0.1, 0.8):.2f}",
+                f"generator.active_power_pu = {rng.uniform(0.55 if has_loaded_round_rotor else 0.1, 0.8):.2f}",
                 f"generator.setpoint_pu = {rng.choice([1, 1, 0.96, 1.05])}",
                 rng.choice(["", 'regulator.model = "ESST1A"', 'regulator.model = "SEXS"',
                             'regulator = {model = "SCRX", cswitch = 1}'])]
     machine = {"tdo_p": rng.uniform(4, 9), "tdo_pp": rng.uniform(0.02, 0.08), "tqo_pp": rng.uniform(0.03, 0.1),
                "xd_p": rng.uniform(0.27, 0.38), "xd_pp": rng.uniform(0.17, 0.25)}
-    if rng.random() < 0.5:
+    if rng.random() < 0.5 or has_loaded_round_rotor:
         settings.append('generator.model = "GENROU"')
         xd = rng.uniform(1.5, 2.2)
         machine |= {"xd": xd, "xq": xd * rng.uniform(0.9, 0.97), "xq_p": rng.uniform(0.45, 0.65),
                     "tqo_p": rng.uniform(0.4, 1.2)}
     settings += [f"generator.{key} = {value:.4f}" for key, value in machine.items()]
     unloaded = "generator.breaker_closed = false"
+    if has_loaded_round_rotor:
+        return settings
     return [*settings, rng.choice([""] * 4 + [unloaded, f'{unloaded}\nstart = "cold"'])]
 
 
@@ -58,8 +62,9 @@ def make_disturbance(rng: random.Random, bridge_count: int) -> str:
         f'type = "isolate", target = "u01.c?", from = "u01.s?", duration_ms = {gap_ms}'])
 
 
-def make_sensor_fault(rng: random.Random, sensors: list[int]) -> str:
-    gain = f'mode = "gain", gain = {rng.choice([0, 0.2, 0.5, 0.7, 0.8, 0.9, 0.96, 1.04, 1.1, 1.3, 1.5, 2])}'
+def make_sensor_fault(rng: random.Random, sensors: list[int], reads_high: bool) -> str:
+    gains = [1.04, 1.06, 1.08, 1.1] if reads_high else [0, 0.2, 0.5, 0.7, 0.8, 0.9, 0.96, 1.04, 1.1, 1.3, 1.5, 2]
+    gain = f'mode = "gain", gain = {rng.choice(gains)}'
     fault = rng.choice([gain] * 3 + [f"{gain}, ramp_ms = {rng.choice([300, 1000, 4000])}"] * 4 + [
         f"{gain}, duration_ms = {rng.randint(100, 2000)}", 'mode = "frozen"',
         f"{gain}, duration_ms = {rng.randint(1, 15)}, repeat_count = 50, repeat_interval_ms = 30"])
@@ -70,6 +75,7 @@ def make_scenario(seed: int) -> tuple[str, set[str]]:
     """Returns the scenario, and the sensors that have at most a calibration error in it."""
     rng = random.Random(seed)
     family = FAMILIES[seed % len(FAMILIES)]
+    reads_high = seed >= FIRST_HIGH_READING_SEED
     sensor_count = rng.choice([6, 6, 6, 4, 8])
     bridge_count = rng.choice([8, 8, 4, 2])
     sensors = rng.sample(range(1, sensor_count + 1), sensor_count)
@@ -78,22 +84,26 @@ def make_scenario(seed: int) -> tuple[str, set[str]]:
         family, half_count)
     fault_ms = rng.randint(1, 1500)
     events = [(max(fault_ms + rng.randint(-400, 900), 1), make_disturbance(rng, bridge_count))
-              for _ in range(rng.randint(0, 3))]
+              for _ in range(rng.randint(0, 1 if reads_high else 3))]
     if seed >= FIRST_RESTART_SEED:
         restart_ms = max(rng.choice([fault_ms, *(at_ms for at_ms, _ in events)]) + rng.randint(-100, 500), 1)
         events.append((restart_ms, f'type = "crash", target = "u01.c?", duration_ms = {rng.choice([2, 12, 100])}'))
         wrong_count = sensor_count if family == "majority" else wrong_count
+        if reads_high:
+            events.append((max(restart_ms + rng.randint(-200, 600), 1),
+                           f'type = "grid_fault", reactance_pu = 1e-6, duration_ms = {rng.randint(120, 200)}'))
     if wrong_count > 0:
-        events.append((fault_ms, make_sensor_fault(rng, sensors[:wrong_count])))
+        events.append((fault_ms, make_sensor_fault(rng, sensors[:wrong_count], reads_high)))
     if family == "second_fault":
         wrong_count += rng.randint(1, half_count)
-        events.append((fault_ms + rng.randint(200, 1500), make_sensor_fault(rng, sensors[half_count:wrong_count])))
+        events.append((fault_ms + rng.randint(200, 1500),
+                       make_sensor_fault(rng, sensors[half_count:wrong_count], reads_high)))
     if family == "half" and rng.random() < 0.3:
         events += [(0, f'type = "sensor_fault", target = "u01.s{sensor}", mode = "gain", '
                        f"gain = {rng.uniform(0.996, 1.004):.4f}") for sensor in sensors[wrong_count:]]
     event_list = ",\n  ".join(f"{{at_ms = {at_ms}, {event}}}" for at_ms, event in events)
-    lines = [f"duration_ms = {DURATION_MS}", f"seed = {seed}", *make_settings(rng, sensor_count, bridge_count),
-             f"event = [{event_list}]", ""]
+    lines = [f"duration_ms = {DURATION_MS}", f"seed = {seed}",
+             *make_settings(rng, sensor_count, bridge_count, reads_high), f"event = [{event_list}]", ""]
     return "\n".join(lines), {f"u01.s{sensor}" for sensor in sensors[wrong_count:]}
 
 
