@@ -16,7 +16,6 @@ namespace {
 // the measurement while the other loop is in control.
 constexpr std::size_t kVoltageFilterIndex = 1;
 constexpr std::size_t kOutputFilterIndex = 2;
-constexpr std::size_t kVoltageReferenceIndex = 3;
 constexpr std::size_t kFieldReferenceIndex = 4;
 /// Selects the rate of the voltage reference, and holds the distance in pu that is left at that rate: above kNormalRamp
 /// for a transfer, to the setpoint; and above kSoftStartRamp for a soft start, to beyond the highest valid setpoint.
@@ -267,7 +266,8 @@ RegulatorState Regulator::make_initial_state(const Measurement& measurement, con
   const bool is_in_fault = voltage_pu < config_.setpoint_min_pu - kFaultMarginPu;
   if (!is_at_setpoint && estimate.is_breaker_closed()) {
     // The outer loops would take half a minute to raise a reference that was taken from a grid fault.
-    state[kVoltageReferenceIndex] = get_final_reference_pu(estimate, setpoint, is_in_fault ? 1 : voltage_pu);
+    state[kVoltageReferenceIndex] =
+        get_final_reference_pu(estimate, setpoint, context.held_reference_pu.value_or(is_in_fault ? 1 : voltage_pu));
   }
   // A higher current can be that of a grid fault, which must not be held if the voltage measurement fails.
   const bool may_be_transient = (context.is_restart || is_in_fault) && setpoint.mode != ControlMode::kFieldCurrent;

@@ -24,6 +24,7 @@ namespace peerex {
 
 inline constexpr std::size_t kRegulatorStateSize = 6 + Limiters::kStateSize + Stabiliser::kStateSize;
 inline constexpr std::size_t kIntegratorIndex = 0;
+inline constexpr std::size_t kVoltageReferenceIndex = 3;
 
 /// The regulator's whole memory. The component-wise median of several peers' states is a valid state.
 using RegulatorState = std::array<double, kRegulatorStateSize>;
@@ -41,6 +42,8 @@ struct StartContext {
   std::optional<Cycle> setpoint_age_cycles;
   /// The bridges hold a command, so an earlier state has been lost.
   bool is_restart = false;
+  /// The stored voltage reference of a setpoint in the mode kHold.
+  std::optional<double> held_reference_pu;
 };
 
 /// One unit's control law. It holds only constants, so equal arguments give bit-identical results on every peer.

@@ -62,8 +62,10 @@ class UnitFlow {
         is_de_excited_(!config_.generator.breaker_closed &&
                        (start == StartMode::kCold || setpoint.mode == ControlMode::kOff)) {
     GeneratorConfig& machine = config_.generator;
-    // With the breaker closed, these modes hold whatever voltage they find, which determines no operating point.
-    if (setpoint.mode >= ControlMode::kOff && machine.breaker_closed) setpoint_ = {.value_pu = machine.setpoint_pu};
+    // With the breaker closed, these modes keep a voltage reference, which only kHold can have stored.
+    const bool has_reference = setpoint.mode == ControlMode::kHold && setpoint.value_pu > 0;
+    if (setpoint.mode >= ControlMode::kOff && machine.breaker_closed)
+      setpoint_ = {.value_pu = has_reference ? setpoint.value_pu : machine.setpoint_pu};
     apply_parameter_spread(seed, unit, machine);
   }
 

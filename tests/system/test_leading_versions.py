@@ -193,6 +193,8 @@ def make_restart(other_nodes: str = "", duration_ms: float = 20) -> str:
     pytest.param('{at_ms = 1000, type = "pause", target = "u01.c[123]", duration_ms = 20},', id="pause"),
     pytest.param(UNIT_RESTART + '{at_ms = 1070, type = "isolate", target = "u01.c4", duration_ms = 60},',
                  id="survivor_boots_in_isolation"),
+    pytest.param(UNIT_RESTART + '{at_ms = 1060, type = "isolate", target = ["u01.s?", "gateway?"], duration_ms = 100},',
+                 id="stamped_nodes_unreachable"),
     pytest.param(UNIT_RESTART + '{at_ms = 950, type = "crash", target = "u01.c3", duration_ms = 5, disk = "empty"},',
                  id="third_lost_disk"),
     *(pytest.param(make_restart(nodes, duration_ms), id=f"{name}_boot_after_{duration_ms}_ms")
@@ -229,14 +231,21 @@ def test_next_setpoint_clears_the_alarm_of_a_replaced_one():
     assert list_setpoint_alarm_changes() == {"0", "1"}
 
 
+def test_alarm_of_a_replaced_setpoint_outlasts_a_restart_of_the_controllers():
+    restart = '{at_ms = 1200, type = "crash", target = "u01.c?", duration_ms = 20},'
+    assert run_survivor_after_two_boots(make_restart(OTHER_NODES) + restart, 1500) == [1.003] * 4
+    changes = [(float(row["time_us"]), row["active"]) for row in export_rows("alarms")
+               if row["alarm"] == "setpoint_required"]
+    assert {active for time_us, active in changes if time_us > 1_220_000} == {"1"}
+
+
 @pytest.mark.known_bug
 @pytest.mark.xfail(strict=True, reason="journal/version-time-base.md#what-remains")
 @pytest.mark.parametrize("restart", [
     UNIT_RESTART + """{at_ms = 940, type = "crash", target = ["u01.s[123]", "gateway1"], duration_ms = 5},
         {at_ms = 970, type = "crash", target = ["u01.s[456]", "gateway2"], duration_ms = 5},""",
-    UNIT_RESTART + '{at_ms = 1060, type = "isolate", target = ["u01.s?", "gateway?"], duration_ms = 100},',
     make_restart('"u01.s?", "gateway2"'),
-], ids=["rolling_restart", "stamped_nodes_unreachable", "later_writer_keeps_running"])
+], ids=["rolling_restart", "later_writer_keeps_running"])
 def test_later_setpoint_with_a_lower_version_outlasts_a_restart_that_other_nodes_survive(restart):
     assert run_survivor_after_two_boots(restart) == [1.005] * 4
 
@@ -317,3 +326,29 @@ def test_return_of_a_committed_but_unacknowledged_setpoint_after_lost_disks_is_o
         {at_ms = 680, type = "crash", target = "u01.c3", duration_ms = 20, disk = "old"},
         {at_ms = 680, type = "crash", target = "u01.c4", duration_ms = 400}""") == ("outside", [1.003] * 4)
     assert export_rows("setpoints")[0]["result"] == "unknown"
+
+
+# c4 has 1.003 and misses 1.005. Of the three controllers that have 1.005, only c3 keeps it, and it stays down.
+TWO_OLD_DISKS = make_double_disk_loss(500) + """
+    {at_ms = 100, type = "setpoint", target = "u01", value_pu = 1.003},
+    {at_ms = 200, type = "crash", target = "u01.c4", duration_ms = 320},
+    {at_ms = 300, type = "setpoint", target = "u01", value_pu = 1.005},
+    {at_ms = 500, type = "crash", target = "u01.c3", duration_ms = 400},"""
+
+
+def list_driving_setpoints(first_ms: int) -> set[float]:
+    return {float(row["setpoint_pu"]) for row in export_rows("controllers")
+            if row["state"] == "driving" and float(row["time_us"]) > first_ms * 1000}
+
+
+def test_three_controllers_whose_stores_show_two_old_disks_wait_for_the_fourth():
+    assert run_events(TWO_OLD_DISKS) == ("outside", [1.005] * 4)
+    assert list_driving_setpoints(500) == {1.005}
+    assert "1" in list_setpoint_alarm_changes()
+
+
+def test_three_controllers_whose_stores_show_two_old_disks_start_with_an_operators_setpoint():
+    request = '{at_ms = 700, type = "setpoint", target = "u01", value_pu = 1.004},'
+    assert run_events(TWO_OLD_DISKS + request) == ("outside", [1.004] * 4)
+    assert list_driving_setpoints(500) == {1.004}
+    assert export_rows("setpoints")[-1]["result"] == "acknowledged"

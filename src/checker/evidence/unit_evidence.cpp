@@ -204,13 +204,16 @@ std::vector<IntervalSet> UnitEvidence::find_lost_stores(std::initializer_list<Di
 
 IntervalSet UnitEvidence::find_missing_quorum() const {
   std::vector<IntervalSet> running_without_store = find_lost_stores({DiskState::kEmpty});
+  // Three controllers do not start either if their stores show that two are old.
+  std::vector<IntervalSet> running_with_lost_store = find_lost_stores({DiskState::kEmpty, DiskState::kOld});
   IntervalSet has_faulted_controller;
   for (std::size_t index = 0; index < controllers.size(); ++index) {
     const IntervalSet& faulted = station.faults.get_node(controllers[index].node).faulted;
     has_faulted_controller |= faulted;
     running_without_store[index] = running_without_store[index] - faulted;
+    running_with_lost_store[index] = running_with_lost_store[index] - faulted;
   }
-  return (find_overlaps(running_without_store, 2) & has_faulted_controller) |
+  return (find_overlaps(running_with_lost_store, 2) & has_faulted_controller) |
          find_overlaps(running_without_store, kControllersPerUnit);
 }
 

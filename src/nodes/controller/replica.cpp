@@ -62,7 +62,8 @@ void keep_newest(std::optional<Setpoint>& newest, const Setpoint& candidate) {
 bool has_enough_copies(const StateList& present, const std::optional<Setpoint>& witnessed_target) {
   const auto copy_count = std::ssize(present) - std::ranges::count(present, SetpointOrigin::kNone, &PeerState::origin);
   if (present.size() == kControllersPerUnit) return copy_count >= 1 || witnessed_target;
-  return present.size() >= kQuorumSize && copy_count >= 2;
+  return present.size() >= kQuorumSize && copy_count >= 2 &&
+         (witnessed_target || !may_have_two_lost_disks({present.data(), present.size()}));
 }
 
 bool has_latest_target(const ReplicaInput::PeerStates& peers) {
@@ -541,6 +542,8 @@ void Replica::start_driving(const ReplicaInput& input) {
   if (const auto stored = select_start_setpoint({present.data(), present.size()}, has_witness_round()))
     keep_newest(target, *stored);
   if (is_restoring_setpoint({present.data(), present.size()}, target->version)) restored_version_ = target->version;
+  // begin_driving() and adopt_regulator_state() change this controller's entry of `present`.
+  const std::optional<double> held_reference_pu = find_held_reference({present.data(), present.size()}, *target);
   begin_driving(*target, find_absent_mask({present.data(), present.size()}, target->version));
   adopt_regulator_state(present, state_);
   state_.source_mask = 0;
@@ -551,7 +554,11 @@ void Replica::start_driving(const ReplicaInput& input) {
     state_.regulator = regulator_.make_initial_state(
         joining_->silent_round.operating_point.smooth_measurement(*input.measurement), *target,
         {.setpoint_age_cycles = has_age ? std::optional(cycle_ - version_cycle) : std::nullopt,
-         .is_restart = joining_->silent_round.newest_target.has_value()});
+         .is_restart = joining_->silent_round.newest_target.has_value(),
+         .held_reference_pu = held_reference_pu});
+  } else if (held_reference_pu && input.measurement->is_breaker_closed()) {
+    // The newest regulator state can be from before the setpoint.
+    state_.regulator[kVoltageReferenceIndex] = *held_reference_pu;
   }
   joining_->silent_round.last_start_cycle = cycle_;
   ++joining_->silent_round.start_count;

@@ -1,5 +1,7 @@
 #include "nodes/controller/setpoint_server.h"
 
+#include <algorithm>
+
 #include "core/request_id.h"
 #include "nodes/messages/joint_order_message.h"
 
@@ -49,13 +51,19 @@ void SetpointServer::serve_frames() {
   if (const PeerState& state = replica_->get_state(); state.is_driving()) {
     store_->set_setpoint(state.target);
     store_->set_absences(state.absent_mask, state.missed_version);
+    if (state.target.mode == ControlMode::kHold) [[unlikely]] {
+      store_->set_held_reference(
+          std::clamp(state.regulator[kVoltageReferenceIndex], config_->setpoint_min_pu, config_->setpoint_max_pu));
+    }
+    if (replica_->is_setpoint_restored()) [[unlikely]]
+      store_->mark_restored();
     update_stamp(state.target.version, nullptr);
   }
   store_->submit_writes();
   polls.for_each([this](const SetpointPoll& poll, const MessageInfo& info) { send_reply(poll, info); });
 
   update_alarm(Alarm::kDiskError, store_->has_disk_error(), has_disk_error_);
-  update_alarm(Alarm::kSetpointRequired, replica_->is_setpoint_required() || replica_->is_setpoint_restored(),
+  update_alarm(Alarm::kSetpointRequired, replica_->is_setpoint_required() || store_->get_header().is_restored,
                is_setpoint_required_);
 }
 

@@ -1,11 +1,15 @@
 #include "nodes/controller/setpoint_store.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace peerex {
 namespace {
 
 enum RequestTag : std::uint8_t { kHeaderTag, kHeaderCopyTag, kRecordTag, kRenameTag };
+
+/// Bounds the number of writes while an open breaker ramps the held reference to 1 pu.
+constexpr double kHeldReferenceTolerancePu = 0.0002;
 
 }  // namespace
 
@@ -28,8 +32,17 @@ SetpointStore::SetpointStore(const StoreIdentity& identity, const BootDisk& disk
 
 void SetpointStore::change_setpoint(const Setpoint& setpoint) {
   header_.is_committed &= header_.setpoint == setpoint;
+  header_.is_restored &= header_.setpoint == setpoint;
   header_.setpoint = setpoint;
   synced_version_ = std::min(synced_version_, setpoint.version);
+  is_header_changed_ = true;
+}
+
+void SetpointStore::set_held_reference(double reference_pu) {
+  HeldReference& held = header_.held_reference;
+  const std::uint64_t version = header_.setpoint->version;
+  if (held.version == version && std::abs(held.value_pu - reference_pu) <= kHeldReferenceTolerancePu) return;
+  held = {version, reference_pu};
   is_header_changed_ = true;
 }
 

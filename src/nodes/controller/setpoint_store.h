@@ -41,6 +41,10 @@ class SetpointStore {
     const bool is_new_content = !have_equal_content(header_.station_target, target);
     is_header_changed_ |= raise_station_target(header_.station_target, target) && is_new_content;
   }
+  /// Sets the voltage reference of the latest setpoint given to set_setpoint(). Ignores a negligible change.
+  void set_held_reference(double reference_pu);
+  /// Sets StoreHeader::is_restored until the setpoint changes.
+  void mark_restored() { is_header_changed_ |= !std::exchange(header_.is_restored, true); }
   /// Records that the latest setpoint given to set_setpoint() is committed. Requires that it is synced.
   void mark_committed() {
     if (!header_.is_committed) [[unlikely]]

@@ -84,6 +84,8 @@ void StampComparator::compare_with_joiners(const Participant& participant, const
     if (joiner.version != peer->target.version || joiner.last_cycle != input.cycle - 1)
       joiner = {.version = peer->target.version, .first_cycle = input.cycle};
     joiner.last_cycle = input.cycle;
+    // The comparison needs the sensors' incarnations, and nobody can start without their samples.
+    if (input.measurement == nullptr) joiner.first_cycle = input.cycle;
     if (input.cycle - joiner.first_cycle < comparison_cycles_) input.new_peer_mask |= peer->own_mask;
     const std::uint32_t later_tag = peer->stamp_report.later_tag;
     if (is_from_write && later_tag != 0 && std::ranges::count(stamp_.tags, later_tag) != 0)

@@ -26,13 +26,16 @@ bool is_superseded_by_stamp(States present, std::uint64_t version) {
 PeerState make_boot_state(const StoreHeader& header, int controller_index) {
   const auto own_mask = static_cast<std::uint8_t>(1U << controller_index);
   if (!header.setpoint) return {.own_mask = own_mask};
-  return {
+  PeerState state{
       .origin = header.table_state == TableState::kComplete ? SetpointOrigin::kStore : SetpointOrigin::kIncompleteStore,
       .is_target_durable = header.is_committed,
       .absent_mask = header.absent_mask,
       .own_mask = own_mask,
       .missed_version = header.missed_version,
       .target = *header.setpoint};
+  if (state.target.mode == ControlMode::kHold && header.held_reference.version == state.target.version)
+    state.regulator[kVoltageReferenceIndex] = header.held_reference.value_pu;
+  return state;
 }
 
 std::uint8_t find_absent_mask(std::span<const PeerState* const> present, std::uint64_t version) {
@@ -84,6 +87,26 @@ std::optional<Setpoint> select_start_setpoint(std::span<const PeerState* const> 
     if (state->is_target_durable || lacking_count <= max_lacking_count) newest = state->target;
   }
   return newest;
+}
+
+std::optional<double> find_held_reference(std::span<const PeerState* const> present, const Setpoint& setpoint) {
+  StaticVector<double, kControllersPerUnit> references_pu;
+  for (const PeerState* state : present) {
+    const double reference_pu = state->regulator[kVoltageReferenceIndex];
+    if (state->target == setpoint && reference_pu > 0)
+      references_pu.insert(std::ranges::upper_bound(references_pu, reference_pu), reference_pu);
+  }
+  if (setpoint.mode != ControlMode::kHold || references_pu.empty()) return std::nullopt;
+  return references_pu[references_pu.size() / 2];
+}
+
+bool may_have_two_lost_disks(std::span<const PeerState* const> present) {
+  const std::uint64_t version = select_start_setpoint(present, false).value_or(Setpoint{}).version;
+  const std::uint8_t absent_mask = find_absent_mask(present, version);
+  const auto has_lost_version = [&](const PeerState* state) {
+    return state->target.version < version && (state->own_mask & absent_mask) == 0;
+  };
+  return was_held_by_quorum(present, version) && std::ranges::count_if(present, has_lost_version) >= 2;
 }
 
 }  // namespace peerex

@@ -7,7 +7,8 @@
 
 namespace peerex {
 
-/// Returns the state that a controller publishes after it has booted with `header`.
+/// Returns the state that a controller publishes after it has booted with `header`. Of the regulator's components, only
+/// the voltage reference of a setpoint in the mode kHold can be known; the others are 0.
 [[nodiscard]] PeerState make_boot_state(const StoreHeader& header, int controller_index);
 
 /// Returns whether the setpoint with `version` and `absent_mask` is no predecessor of the target of the joining
@@ -43,5 +44,14 @@ namespace peerex {
 /// `has_witness_round`, the caller has every setpoint that three controllers alone acknowledged from the bridges.
 [[nodiscard]] std::optional<Setpoint> select_start_setpoint(std::span<const PeerState* const> present,
                                                             bool has_witness_round);
+
+/// Returns the median voltage reference of the joining controllers `present` that have `setpoint`, or nullopt if that
+/// is not in the mode kHold or none has a reference.
+[[nodiscard]] std::optional<double> find_held_reference(std::span<const PeerState* const> present,
+                                                        const Setpoint& setpoint);
+
+/// Returns whether two of the joining controllers `present` lack the committed setpoint that they would start with,
+/// although neither was absent when it was taken. The fourth controller can then have the only copy of a later one.
+[[nodiscard]] bool may_have_two_lost_disks(std::span<const PeerState* const> present);
 
 }  // namespace peerex

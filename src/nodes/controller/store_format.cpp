@@ -27,7 +27,7 @@ struct HeaderLayout {
   TableState table_state = TableState::kComplete;
   std::uint8_t is_committed = 0;
   std::uint8_t absent_mask = 0;
-  std::uint8_t padding = 0;
+  std::uint8_t is_restored = 0;
 
   [[nodiscard]] Setpoint get_setpoint() const { return {version, value_pu, mode}; }
 };
@@ -42,6 +42,12 @@ struct StationTargetLayout {
   std::uint32_t checksum = 0;
   std::uint32_t padding = 0;
   Setpoint target;
+};
+
+struct HeldReferenceLayout {
+  std::uint32_t checksum = 0;
+  std::uint32_t padding = 0;
+  HeldReference reference;
 };
 
 struct RecordLayout {
@@ -73,7 +79,9 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
       !is_well_formed(layout->get_setpoint())) {
     return std::nullopt;
   }
-  const auto station = decode_layout<StationTargetLayout>(file, offset + kStoreHeaderBytes + sizeof(StampLayout));
+  const std::size_t station_offset = offset + kStoreHeaderBytes + sizeof(StampLayout);
+  const auto station = decode_layout<StationTargetLayout>(file, station_offset);
+  const auto held = decode_layout<HeldReferenceLayout>(file, station_offset + sizeof(StationTargetLayout));
   const bool has_target = station && is_joint(station->target.mode) && is_well_formed(station->target);
   return StoreHeader{layout->identity,
                      layout->generation,
@@ -85,7 +93,9 @@ std::optional<StoreHeader> decode_header(ByteView file, std::size_t offset) {
                      layout->absent_mask,
                      layout->missed_version,
                      decode_layout<StampLayout>(file, offset + kStoreHeaderBytes).value_or(StampLayout{}).stamp,
-                     has_target ? station->target : Setpoint{}};
+                     has_target ? station->target : Setpoint{},
+                     held && std::isfinite(held->reference.value_pu) ? held->reference : HeldReference{},
+                     layout->is_restored != 0};
 }
 
 }  // namespace
@@ -96,6 +106,7 @@ EncodedHeader encode_header(const StoreHeader& header) {
     HeaderLayout header;
     StampLayout stamp;
     StationTargetLayout station;
+    HeldReferenceLayout held;
   } layouts{add_checksum(HeaderLayout{.has_setpoint = header.setpoint.has_value(),
                                       .generation = header.generation,
                                       .version = setpoint.version,
@@ -107,9 +118,11 @@ EncodedHeader encode_header(const StoreHeader& header) {
                                       .record_count = header.record_count,
                                       .table_state = header.table_state,
                                       .is_committed = header.is_committed,
-                                      .absent_mask = header.absent_mask}),
+                                      .absent_mask = header.absent_mask,
+                                      .is_restored = header.is_restored}),
             add_checksum(StampLayout{.stamp = header.stamp}),
-            add_checksum(StationTargetLayout{.target = header.station_target})};
+            add_checksum(StationTargetLayout{.target = header.station_target}),
+            add_checksum(HeldReferenceLayout{.reference = header.held_reference})};
   return std::bit_cast<EncodedHeader>(layouts);
 }
 

@@ -52,6 +52,13 @@ struct IncarnationStamp {
   bool operator==(const IncarnationStamp&) const = default;
 };
 
+/// The voltage reference that a setpoint in the mode kHold keeps. The setpoint itself has no value.
+struct HeldReference {
+  std::uint64_t version = 0;
+  /// 0 if there is none.
+  double value_pu = 0;
+};
+
 struct StoreHeader {
   StoreIdentity identity;
   /// Counts the header's successful writes.
@@ -70,11 +77,15 @@ struct StoreHeader {
   IncarnationStamp stamp;
   /// The newest that this controller knows; see raise_station_target().
   Setpoint station_target;
+  /// It counts only if it has the version of `setpoint`.
+  HeldReference held_reference;
+  /// See Replica::is_setpoint_restored().
+  bool is_restored = false;
 
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(identity, generation, epoch, record_count, setpoint, table_state, is_committed, absent_mask, missed_version,
-            stamp, station_target);
+            stamp, station_target, held_reference.version, held_reference.value_pu, is_restored);
   }
 };
 
@@ -86,10 +97,10 @@ struct StoreContent {
   bool is_damaged = false;
 };
 
-/// The header's own bytes. The stamp and the station's target follow, each with a checksum of its own, because older
-/// stores have neither.
+/// The header's own bytes. The stamp, the station's target and the held reference follow, each with a checksum of its
+/// own, because older stores lack them.
 inline constexpr std::size_t kStoreHeaderBytes = 80;
-using EncodedHeader = std::array<std::byte, kStoreHeaderBytes + 64 + 32>;
+using EncodedHeader = std::array<std::byte, kStoreHeaderBytes + 64 + 32 + 24>;
 /// Divides the size of a sector, so that a disk writes a record atomically.
 using EncodedRecord = std::array<std::byte, 64>;
 

@@ -93,6 +93,20 @@ void validate_stored_setpoint(const PlantConfig& plant, UnitId unit, const Setpo
       describe_setpoint_limits(regulator, setpoint.mode));
 }
 
+std::vector<const PeerState*> list_pointers(const std::vector<PeerState>& states) {
+  std::vector<const PeerState*> pointers;
+  pointers.reserve(states.size());
+  for (const PeerState& state : states) pointers.push_back(&state);
+  return pointers;
+}
+
+/// Returns 0 if no store has one.
+double select_held_reference(const std::vector<PeerState>& states, const Setpoint& setpoint,
+                             const RegulatorConfig& regulator) {
+  const std::optional<double> reference_pu = find_held_reference(list_pointers(states), setpoint);
+  return reference_pu ? std::clamp(*reference_pu, regulator.setpoint_min_pu, regulator.setpoint_max_pu) : 0;
+}
+
 }  // namespace
 
 BootStates read_boot_states(const PlantDirectory& directory, const PlantConfig& plant) {
@@ -110,10 +124,8 @@ BootStates read_boot_states(const PlantDirectory& directory, const PlantConfig& 
 std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const PlantConfig& plant) {
   std::vector<Setpoint> setpoints;
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
-    std::vector<const PeerState*> present;
-    for (const PeerState& state : states[unit]) present.push_back(&state);
     Setpoint& selected = setpoints.emplace_back(Setpoint{.value_pu = plant.units[unit].generator.setpoint_pu});
-    adopt_if_newer(selected, select_start_setpoint(present, false).value_or(Setpoint{}));
+    adopt_if_newer(selected, select_start_setpoint(list_pointers(states[unit]), false).value_or(Setpoint{}));
     validate_stored_setpoint(plant, unit, selected);
     // A start without one of the controllers can select a newer one.
     for (const PeerState& state : states[unit]) {
@@ -124,10 +136,13 @@ std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const Pl
 }
 
 std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant) {
-  std::vector<Setpoint> setpoints = select_stored_setpoints(read_boot_states(directory, plant), plant);
+  const BootStates states = read_boot_states(directory, plant);
+  std::vector<Setpoint> setpoints = select_stored_setpoints(states, plant);
   Setpoint target;
   for (int unit = 0; unit < plant.layout.unit_count; ++unit) {
     raise_station_target(target, setpoints[unit]);
+    if (setpoints[unit].mode == ControlMode::kHold)
+      setpoints[unit].value_pu = select_held_reference(states[unit], setpoints[unit], plant.units[unit].regulator);
     for (int index = 0; index < int{kControllersPerUnit}; ++index) {
       const auto header = read_store_header(directory, get_store_path(directory, plant.layout, unit, index),
                                             get_store_identity(plant, unit));

@@ -16,7 +16,8 @@ using BootStates = std::vector<std::vector<PeerState>>;
 /// Throws InputError if that one or a newer one lies outside the plant file's limits.
 [[nodiscard]] std::vector<Setpoint> select_stored_setpoints(const BootStates& states, const PlantConfig& plant);
 /// Returns select_stored_setpoints() of the directory's own stores. A unit in joint control has the mode and value of
-/// the station's target, which it follows.
+/// the station's target, which it follows. A unit in the mode kHold has its stored voltage reference as the value, or
+/// 0.
 [[nodiscard]] std::vector<Setpoint> read_stored_setpoints(const PlantDirectory& directory, const PlantConfig& plant);
 
 /// Returns the directory's PlantConfig::identifier: the recorded one, else that of most stores, else a new one.

@@ -1,4 +1,7 @@
-"""A controller misses a setpoint, and starts with two peers that have old disks. --control leaves those current."""
+"""A controller misses the only setpoint, and starts with two peers that have old disks.
+
+--control leaves those current.
+"""
 
 from harness.check import IS_CONTROL, run_check
 from harness.commands import export_rows, run_scenario
@@ -6,7 +9,6 @@ from harness.commands import export_rows, run_scenario
 SCENARIO = f"""duration_ms = 1500
 plant.unit_count = 1
 event = [
-  {{ at_ms = 100, type = "setpoint", target = "u01", value_pu = 1.003 }},
   {{ at_ms = 200, type = "crash", target = "u01.c4", duration_ms = 400 }},
   {{ at_ms = 300, type = "setpoint", target = "u01", value_pu = 1.005 }},
   {{ at_ms = 500, type = "crash", target = "u01.c3" }},
