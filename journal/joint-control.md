@@ -61,7 +61,7 @@ from the fault's samples lasts up to a period longer in one of them. That grows 
 ## Leaving
 
 `off` could write each unit's present voltage as its setpoint. The value would then differ from the request's, which the bindings and the checker compare. The mode `hold` avoids that, and takes the last of the eight
-codes in the peer state. Its price is that it stores no voltage.
+codes in the peer state. Its price was that it stored no voltage; see `bugs/held-voltage-changes-at-restart.md`.
 
 ## Every single failure
 

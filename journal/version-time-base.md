@@ -106,17 +106,33 @@ A design that wrote each setpoint to more disks would need more lost disks for t
 
 A committed setpoint is in three stores. So if it replaces another one in a driving controller, or in two starting ones, disks have been lost, and that is the alarm's whole condition.
 It is also raised where right clocks make the result right, because no node knows that they were. It is not raised if two of B's three stores are lost as well: the rest looks like one controller that missed A.
-The condition is not stored, so a restart of the controllers erases the alarm, and only the gateways' alarm log keeps it.
+The condition is stored with the setpoint, so the alarm outlasts a restart.
 
 ### Decidable, but not decided
 
 If c1 to c3 restart together after B, A also returns, with the alarm, in cases that the pair does not cover. Each has a test that is expected to fail:
 
 - The stamped nodes restart in turns, with no instant at which all are down. A's stamp then shows a set of incarnations for which there was no time after B.
-- They have kept running, but are unreachable when c4 boots. The comparison does not wait for them.
 - Only B's gateway keeps running. A's stamp is no evidence on a gateway that did not write it.
+
+A third case is fixed: the stamped nodes have kept running, but no controller reaches them when c4 boots. The comparison's cycles passed without evidence. They now count only
+with samples, which a start needs anyway. It does not wait for a c4 that alone is cut off from the sensors and gateways, because that would keep the other three from starting.
 
 Renewing B's stamp at each such restart was rejected on paper. A can have been taken beside a sensor that kept running, and B have returned from a backup. The renewed stamp would then supersede A, with right clocks.
 To exclude that, c4 would have to compare its stamp with every incarnation that has linked one of B's stamps to the next.
 
 The version store and the absent masks stay, because they keep versions ordered, and decide cases with a third boot. The tests that exercised them also run with a boot of the whole plant.
+
+### Epochs and waiting
+
+Both were considered on paper only, as designs without a clock.
+
+| Design | Result |
+|---|---|
+| A quorum stores a new epoch at each start, and versions are (epoch, counter) | A's quorum is c1, c2 and c4, and B's is c1, c2 and c3. With c1 and c2 rolled back, B's quorum has no trace of A's epoch, and takes the same one. It is the design without time under "Options" |
+| Every start waits for all four controllers | B's start would wait for c4, which orders the two. But a plant with one dead controller could not start after a power loss, and a station could not regulate until an operator acted. An operator's setpoint would again be taken without c4 |
+| The sensors and archives store a lease on the count | It keeps B's version higher in these tests, and is the one design that does. It needs a sync on 240 disks in each period, and the pair above returns once those disks are rolled back too |
+
+**No controller or gateway can give B the higher version.** Take the execution X up to B's acknowledgement, and one in which the first boot's clocks were ahead by any other amount.
+c1, c2 and the gateways have their first state in both, c3 was down during A, and c4 is down during B. So these nodes read the same disks and clocks in both, and assign B the same version,
+whereas A's grows with the error without bound. `test_later_setpoint_has_lower_version.py` stays an expected failure.
