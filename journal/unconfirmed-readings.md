@@ -107,13 +107,51 @@ Without a voltage, a soft start's reference is now at least the held current, up
 
 Run 8879 of the campaign with seed 610001 showed a cost of counting three restarted controllers as unsettled: with stale estimates they excluded right sensors, and could not match their peer. A joiner that has a peer's verdicts no longer guesses.
 
+## A bound on the removed flux
+
+On 1,000 further runs with all sensors wrong, from seed 1700000, one unit tripped and none slipped. In that run, and in three of five failures of the harder set, restarted controllers followed
+readings that were 4 to 10% high, below the limit for an unsettled estimate. In one, the critical clearing time fell from about 182 to 159 ms. A lower limit would exclude right sensors.
+
+The field winding gives evidence that needs no voltage transformer and no initial state: E'q falls by the integral of the field current less the field voltage, over T'do. So the controllers now follow
+unconfirmed readings until that has removed 0.02 pu, and only then let the estimate overrule them, from 0.02 pu. The sweep got a range of seeds for this, with loaded round rotors and a short circuit near the restart.
+
+Tuning used the seeds from 2000000, with 250 runs of each family:
+
+| Option | Slips with all sensors wrong | Field current held with right sensors |
+|---|---|---|
+| Before | 16 | 18 |
+| The flux counts from its highest value, beside the rule of 0.1 pu | 11 | 48 |
+| That, and the rule of 0.1 pu needs 0.01 pu of flux | 11 | 39 |
+| That, but the flux counts from the start, so that forcing gives a credit | 11 | 7 |
+| That, with 0.03 pu for both limits | 11 | 6 |
+| **The flux counts from the start, without the rule of 0.1 pu** | 11 | 7 |
+
+These were prototypes with parameters, and were not committed. Guessing also without any estimate, with a limit of 0.01 pu, held 21 instead of 17 of 200 healthy runs of an earlier set, and saved no unit. Two things failed:
+
+- **An existing test tripped,** `no_estimate_at_a_large_angle.toml`. Its sensors were now excluded 120 ms sooner. The held current then rose about as fast as the current that the rotor angle induced, so the error stayed
+  below 0.05 pu, and the loop kept the field voltage near half of the field current for a second. It now lowers it by at most 0.3 pu.
+- **Splits were decided later** without the rule of 0.1 pu, by 25 to 220 ms in the three that I traced: a held field current removes no flux. Of 500 runs from seed 1800000, 21 were better and 35 worse. That rule stays for readings that are 0.1 pu apart.
+
+Results before and after, on seeds that no choice saw:
+
+| Seeds | Wrong sensors | Runs | Trips and slips | A right sensor is rejected | Better, worse by 10% plus 0.2 points |
+|---|---|---|---|---|---|
+| From 2100000 | None | 500 | 20, 20 | 32, 17 | 29, 12 |
+| | All | 500 | 20, 18 | | 109, 54 |
+| From 1900000 | None | 100 | 0, 0 | 0, 3 | 1, 1 |
+| | One | 100 | 0, 0 | 0, 1 | 0, 1 |
+| | Half | 200 | 0, 0 | 2, 6 | 7, 1 |
+| | Half, then more | 100 | 0, 0 | 9, 9 | 6, 1 |
+| | All | 100 | 0, 0 | | 3, 4 |
+
+The first two rows are from before the rule for splits returned. Of their 18 failures, 13 also occur with right sensors, so the readings' own fell from 7 to 5. No run of any set has a new trip or slip.
+The gain is small, and has a price: away from short circuits, right sensors are excluded more often, in 3 of 350 healthy runs instead of none. The field current was then held for 0.15 to 0.8 s.
+A controller that has settled does no further work. A campaign of 400 runs on seed 884213 had no failure.
+
 ## What is left
 
-On 1,000 further runs with all sensors wrong, from seed 1700000, one unit tripped and none slipped.
-
-- **Open.** In that run, and in three of the five failures that I traced in the harder set, restarted controllers followed readings that were 4 to 10% high, which is below the limit for an unsettled estimate. That lowers the flux: in one of them, the
-  critical clearing time fell from about 182 to 159 ms. Two tests are expected to fail, with the scenarios of `tests/system/fixtures/unconfirmed_readings/`. I found no pair of executions that makes this unavoidable.
-  A lower limit would exclude right sensors, and leave smaller errors. Exclusions that outlast a restart would help only if the fault began before it. A regulator that does not de-excite for seconds after a restart could not correct an overvoltage. None was built.
-- Of the other two, one slips with right sensors too, because the controllers are down during the fault. In the other, the bridges were near their ceiling, and the twin's voltage was still 0.51 pu after 0.4 s.
-- With right sensors, about 1 in 80 restarts of all controllers in or just after a short circuit hold the field current until the observer settles.
+- **Open.** The unit can still slip or trip with high readings, in 5 of the 500 runs above: it has lost 0.02 pu of flux, or has no forcing once they are excluded. I did not trace these five. `tests/system/fixtures/unconfirmed_readings/` has one, which is expected to fail.
+  Evidence that outlasts a restart was not built; it helps only if the fault began before it.
+- Of the other two failures of the harder set, one slips with right sensors too, because the controllers are down during the fault. In the other, the bridges were near their ceiling, and the twin's voltage was still 0.51 pu after 0.4 s.
+- **Open.** With right sensors, 1 to 3% of the restarts of all controllers near a disturbance hold the field current until the observer settles. A test with `tests/system/fixtures/right_readings/` is expected to fail.
 - With readings of 0 or frozen ones, the controllers know neither the voltage nor the stator current, and the held current does not follow the load.

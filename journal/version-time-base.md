@@ -131,7 +131,7 @@ Both were considered on paper only, as designs without a clock.
 |---|---|
 | A quorum stores a new epoch at each start, and versions are (epoch, counter) | A's quorum is c1, c2 and c4, and B's is c1, c2 and c3. With c1 and c2 rolled back, B's quorum has no trace of A's epoch, and takes the same one. It is the design without time under "Options" |
 | Every start waits for all four controllers | B's start would wait for c4, which orders the two. But a plant with one dead controller could not start after a power loss, and a station could not regulate until an operator acted. An operator's setpoint would again be taken without c4 |
-| The sensors and archives store a lease on the count | It keeps B's version higher in these tests, and is the one design that does. It needs a sync on 240 disks in each period, and the pair above returns once those disks are rolled back too |
+| The sensors and archives store a lease on the count | It keeps B's version higher in these tests, and is the one design that does. It needs a sync on 240 disks in each period, and the pair above returns once those disks are rolled back too. It is a fix left to try, also for the two decidable cases |
 
 **No controller or gateway can give B the higher version.** Take the execution X up to B's acknowledgement, and one in which the first boot's clocks were ahead by any other amount.
 c1, c2 and the gateways have their first state in both, c3 was down during A, and c4 is down during B. So these nodes read the same disks and clocks in both, and assign B the same version,

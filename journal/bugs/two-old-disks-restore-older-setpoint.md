@@ -20,6 +20,7 @@
 
 c1, c2 and c4 read the same bytes in both, and the restarted sensors and bridges send the same frames. Y loses no disk, so it must start, and X then starts with the older setpoint.
 The gateways' version stores differ, but a unit starts before it has heard a gateway and must start without one. A stored version is also only assigned, not acknowledged.
+Not tried: a gateway that stores what it has acknowledged could raise an alarm once it hears a lower version.
 
 Waiting for all four in every start would close X, and leave Y's synchronised machine without a regulator. `test_two_old_disks_restore_older_setpoint.py` in `tests/known_bugs` runs X,
 and is expected to fail. It had the decidable case before.

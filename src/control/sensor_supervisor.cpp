@@ -19,6 +19,10 @@ constexpr double kMaxMarginPu = 0.02;
 /// them if they are kMaxExcessPu higher. See journal/unconfirmed-readings.md.
 constexpr double kMaxRemovedFluxPu = 0.02;
 constexpr double kMaxExcessPu = 0.02;
+/// Of readings that differ by more than this, some are wrong. An unsettled estimate below 1 pu then at once overrules
+/// those that are this far from it: if all are above 1 pu, or once the uncertainty is below kMaxRoughUncertaintyPu.
+constexpr double kMaxSplitPu = 0.1;
+constexpr double kMaxRoughUncertaintyPu = 0.2;
 /// A higher uncertainty can grow again, as wrong readings de-excite the machine.
 constexpr double kSettledUncertaintyPu = 0.03;
 /// The largest error that the regulator may follow for lack of evidence.
@@ -92,7 +96,7 @@ std::optional<SelectedMeasurement> SensorSupervisor::vote_samples(const Samples&
   is_settling_ &= !has_settled_;
   if (is_settling_) [[unlikely]]
     update_removed_flux(selected->measurement);
-  const bool may_guess = is_settling_ && !has_adopted_mask && removed_flux_pu_ > kMaxRemovedFluxPu;
+  const bool may_guess = is_settling_ && !has_adopted_mask;
   implausible_mask_ = judge_sensors(samples, fresh_mask, selected->measurement, estimate, may_guess);
   update_intermittent_mask(get_excluded_mask() & ~excluded_mask);
   // The sample that excludes a sensor must not reach the regulator, or each burst of an intermittent fault would.
@@ -211,11 +215,16 @@ std::uint8_t SensorSupervisor::judge_sensors(const Samples& samples, std::uint8_
     if (get_error_pu(get_voltage_pu(index)) < get_error_pu(best_pu)) best_pu = get_voltage_pu(index);
     return std::isfinite(get_voltage_pu(index));
   });
-  const bool calls_for_de_excitation =
-      may_guess && best_pu > std::max(min_setpoint_pu_, estimate.voltage_pu) && estimate.uncertainty_pu < HUGE_VAL;
+  double max_guess_pu = HUGE_VAL;
+  if (may_guess && estimate.uncertainty_pu < HUGE_VAL) {
+    const double max_right_pu = estimate.uncertainty_pu < kMaxRoughUncertaintyPu ? estimate.voltage_pu : 1;
+    if (highest_voltage_pu_ - lowest_voltage_pu_ > kMaxSplitPu && best_pu > max_right_pu && estimate.voltage_pu < 1)
+      max_guess_pu = kMaxSplitPu;
+    if (removed_flux_pu_ > kMaxRemovedFluxPu && best_pu > std::max(min_setpoint_pu_, estimate.voltage_pu))
+      max_guess_pu = kMaxExcessPu;
+  }
   const double margin_pu = std::min(estimate.uncertainty_pu, kMaxMarginPu);
-  const double max_error_pu = std::clamp(estimate.uncertainty_pu + margin_pu, kMaxCommonErrorPu,
-                                         calls_for_de_excitation ? kMaxExcessPu : HUGE_VAL);
+  const double max_error_pu = std::clamp(estimate.uncertainty_pu + margin_pu, kMaxCommonErrorPu, max_guess_pu);
   const std::uint8_t wrong_mask = filter_sensors(valid_mask, [&](int index) {
     const double voltage_pu = get_voltage_pu(index);
     const double hysteresis_pu = has_bit(implausible_mask_, index) ? 0 : noise_pu;

@@ -352,3 +352,9 @@ def test_three_controllers_whose_stores_show_two_old_disks_start_with_an_operato
     assert run_events(TWO_OLD_DISKS + request) == ("outside", [1.004] * 4)
     assert list_driving_setpoints(500) == {1.004}
     assert export_rows("setpoints")[-1]["result"] == "acknowledged"
+
+
+def test_three_controllers_whose_stores_do_not_show_two_old_disks_start():
+    first_request = '{at_ms = 100, type = "setpoint", target = "u01", value_pu = 1.003},'
+    run_events(TWO_OLD_DISKS.replace(first_request, ""), duration_ms=600)
+    assert {row["state"] for row in export_rows("controllers") if float(row["time_us"]) > 540_000} == {"driving"}
