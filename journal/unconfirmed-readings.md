@@ -137,14 +137,14 @@ Results before and after, on seeds that no choice saw:
 | Seeds | Wrong sensors | Runs | Trips and slips | A right sensor is rejected | Better, worse by 10% plus 0.2 points |
 |---|---|---|---|---|---|
 | From 2100000 | None | 500 | 20, 20 | 32, 17 | 29, 12 |
-| | All | 500 | 20, 18 | | 109, 54 |
+| | All | 500 | 20, 18 | | 108, 54 |
 | From 1900000 | None | 100 | 0, 0 | 0, 3 | 1, 1 |
 | | One | 100 | 0, 0 | 0, 1 | 0, 1 |
 | | Half | 200 | 0, 0 | 2, 6 | 7, 1 |
 | | Half, then more | 100 | 0, 0 | 9, 9 | 6, 1 |
 | | All | 100 | 0, 0 | | 3, 4 |
 
-The first two rows are from before the rule for splits returned. Of their 18 failures, 13 also occur with right sensors, so the readings' own fell from 7 to 5. No run of any set has a new trip or slip.
+Of the 18 failures with wrong sensors, 13 also occur with right sensors, so the readings' own fell from 7 to 5. No run of any set has a new trip or slip.
 The gain is small, and has a price: away from short circuits, right sensors are excluded more often, in 3 of 350 healthy runs instead of none. The field current was then held for 0.15 to 0.8 s.
 A controller that has settled does no further work. A campaign of 400 runs on seed 884213 had no failure.
 
