@@ -15,6 +15,7 @@
 - **Beyond the bound.** A trigger that every node has forgotten is carried too. If more than 256 of a unit have waited for 120 s, `records` stays `undecided`. Without
   retention, the oldest 256 triggers that lack a copy are carried beside the newest 256. The three tests after the first below failed without that.
 - **What remains.** After the loss of an archive's disk, or with a `retention_count` above 256, the time for a second copy is judged only for the newest 256 triggers.
+  Judging all would take each record's report and delay into the findings, up to 262,144 of them. `IsExpectedToMissAnOldRecordThatAWipedArchiveNeverCopies` shows it.
 - **Test.** `CarriedEvidence.FindsARecordThatStallsAfterTheLongestLeadIn`, `FindsAStalledRecordWhoseTriggerEveryNodeHadForgotten`,
   `LeavesTheRecordsUndecidedIfMoreTriggersAreAwaitedThanCarried`, `KeepsARecordThatLacksACopyBehindManyNewerTriggers`, `FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn`,
   `JudgesATimeLimitThatIsLongerThanTheLeadIn` and `LeavesALateRecordUndecidedIfTheFindingsLackItsDelays`. All failed without the fix.

@@ -214,3 +214,25 @@ def test_reclosing_out_of_phase_does_not_fail_another_station():
         generator.active_power_pu = 0.2
         grid.lines = [{ r_pu = 0.01, x_pu = 0.1 }]"""
     assert list_violations(text, 1, "s1") == set()
+
+
+def test_small_station_out_of_step_does_not_fail_a_large_one():
+    text = """duration_ms = 24000
+        event = [{ at_ms = 1000, type = "line_trip", target = "s2", line = 1, duration_ms = 1000 }]
+        [[station]]
+        plant.unit_count = 1
+        generator = { rating_mva = 500, active_power_pu = 0.2 }
+        grid.lines = [{ r_pu = 0.01, x_pu = 0.2 }]
+        [[station]]
+        plant.unit_count = 1
+        generator = { rating_mva = 20, active_power_pu = 0.5 }
+        grid.lines = [{ r_pu = 0.01, x_pu = 0.4 }]"""
+    assert list_violations(text, 1, "s1") == set()
+
+
+def test_overshoot_beyond_a_tenth_of_a_step_fails():
+    text = """duration_ms = 4000
+        plant.unit_count = 1
+        regulator = { model = "ESAC8B", ka = 1, kir = 30, te = 0.3 }
+        event = [{ at_ms = 119, type = "setpoint", target = "u01", value_pu = 0.9 }]"""
+    assert list_violations(text, 1) == {"out_of_band fail"}

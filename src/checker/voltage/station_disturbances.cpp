@@ -276,6 +276,7 @@ void StationDisturbances::add_remote_stations(const StationEvidence& station, In
     for (const TimeNs time_ns : trace.breaker_changes_ns) own_switchings.add({time_ns - station.cycle_ns, time_ns + 1});
   }
   for (const TimeInterval& report : traces.front().remote_failure_times) {
+    remote_swings.add({report.start_ns - kSlipDurationNs, report.end_ns + kFailureWindowNs});
     // The exchange after the report has the opened breaker of a trip.
     const TimeNs end_ns = std::min(report.end_ns + response_ns, report.start_ns < trip_ns ? trip_ns : kNever);
     if (!is_negligible(station, {std::max<TimeNs>(report.start_ns - kSlipDurationNs, 0), end_ns}))

@@ -58,8 +58,8 @@ struct StationDisturbances {
   IntervalSet negligible_faults;
   /// The reports of other stations' trips and pole slips around which some unit changed by kMinCausePu.
   IntervalSet remote_failures;
-  /// When a fault or a line of another station can have left its machines swinging. The first step that this station
-  /// sees of that, as of a reclosing out of phase, can be far smaller than the swing.
+  /// When a fault, a line or a failure in another station can have left its machines swinging. The first step that this
+  /// station sees of that, as of a reclosing out of phase, can be far smaller than the swing.
   IntervalSet remote_swings;
   /// Each unit's state before time 0, if a switching precedes the first row and the load flow has a solution.
   std::vector<MachineObservation> initial_rows;

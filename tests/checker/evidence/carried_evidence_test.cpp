@@ -1,4 +1,7 @@
 #include "checker/evidence/carried_evidence.h"
+
+#include <gtest/gtest-spi.h>
+
 #include "checker/accumulation.h"
 #include "checker/findings_format.h"
 #include "core/file.h"
@@ -454,6 +457,23 @@ TEST(CarriedEvidence, KeepsARecordThatLacksACopyBehindManyNewerTriggers) {
   EXPECT_THAT(
       result.carried->record_copies,
       testing::Contains(testing::Field(&ArchiveReport::row, testing::Field(&RecordObservation::trigger_cycle, 100))));
+}
+
+// A known bug; see journal/bugs/late-record-passes-in-long-run.md.
+TEST(CarriedEvidence, IsExpectedToMissAnOldRecordThatAWipedArchiveNeverCopies) {
+  LateRecordRun run("event = [{at_ms = 50000, type = 'crash', target = 'archive2', disk = 'empty', duration_ms = 10}]");
+  for (int index = 0; index < 257; ++index) {
+    const int trigger_cycle = 100 + 2 * index;
+    for (const char* const sensor : {"u01.s1", "u01.s2", "u01.s3"}) {
+      for (const char* const archive : {"archive1", "archive2"})
+        run.add_complete_record(archive, sensor, trigger_cycle, trigger_cycle + 50);
+      if (index > 0) run.add_complete_record("archive2", sensor, trigger_cycle, 50'500);
+    }
+  }
+  const std::set<std::string> expected{"records not_replicated fail"};
+  ASSERT_EQ(list_violations(run.write_and_check()), expected);
+  const CheckResult windowed = check_in_windows(run, {22'000, 45'000, 126'000});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_violations(windowed), expected), "not_replicated");
 }
 
 TEST(CarriedEvidence, FindsARecordWithoutAnOutcomeAfterTheLongestLeadIn) {
