@@ -116,6 +116,9 @@ def test_clients_operate_both_stations_and_each_run_replays_to_its_digest(tmp_pa
         name = second.wait_for_records("u02", 1)[0]["name"]
         second.run_command("records", "--download", name)
         assert (tmp_path / f"{name}.dat").stat().st_size > 0
+        assert name.startswith("s2_u02_") and (tmp_path / f"{name}.cfg").read_text().startswith("peerex s2,u02.s")
+        assert first.run_curl(f"records/{name}.cfg")[0] == 404
+        assert second.run_curl(f"records/{name.removeprefix('s2_')}.cfg")[1].startswith("peerex,u02.s")
         report = stop_cascade(cascade, first, 1000)
 
     # s1 sees the fault in its first cycle, and not one exchange later.

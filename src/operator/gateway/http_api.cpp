@@ -104,6 +104,12 @@ Awaitable<void> visit_record_index(const HttpCall& call, std::function<void(cons
   co_await run_in_worker_thread(task);
 }
 
+/// The stations of a cascade store their records under the same names. Returns nothing outside a cascade.
+std::optional<std::string> find_station_name(const FrontEnd& front_end) {
+  const FrontEndOptions& options = front_end.get_options();
+  return options.cascade_endpoints.empty() ? std::nullopt : std::optional(get_station_name(options.station));
+}
+
 Awaitable<HttpResponse> list_records(const HttpCall& call) {
   FrontEnd& front_end = call.front_end;
   const auto query = call.target.parse_query({"unit", "offset", "limit"});
@@ -114,15 +120,21 @@ Awaitable<HttpResponse> list_records(const HttpCall& call) {
   json page;
   const auto read_page = [&](const RecordIndex& index) { page = index.list_records(unit, offset, limit); };
   co_await visit_record_index(call, read_page);
+  if (const std::optional<std::string> station = find_station_name(front_end)) {
+    for (json& record : page["records"]) record["name"] = *station + '_' + record["name"].get<std::string>();
+  }
   co_return make_json_response(page);
 }
 
 Awaitable<HttpResponse> download_record(const HttpCall& call) {
   const std::string& file_name = call.argument;
+  const std::optional<std::string> station = find_station_name(call.front_end);
+  const bool has_prefix = station && file_name.starts_with(*station + '_');
+  const std::string stored_name = file_name.substr(has_prefix ? station->size() + 1 : 0);
   std::optional<std::string> content;
   bool has_timed_out = false;
   const auto read_content = [&](const RecordIndex& index) {
-    content = index.read_record_file(file_name, &has_timed_out);
+    content = index.read_record_file(stored_name, &has_timed_out);
   };
   co_await visit_record_index(call, read_content);
   if (!content && has_timed_out) {
@@ -132,6 +144,8 @@ Awaitable<HttpResponse> download_record(const HttpCall& call) {
   }
   if (!content)
     throw HttpError(HttpStatus::not_found, fmt::format("no archive has a complete, intact copy of \"{}\"", file_name));
+  // The first field of a .cfg file is the station's name.
+  if (has_prefix && file_name.ends_with(".cfg")) content->insert(content->find(','), ' ' + *station);
   HttpResponse response = make_response(std::move(*content), "application/octet-stream");
   response.set(http::field::content_disposition, fmt::format("attachment; filename=\"{}\"", file_name));
   co_return response;
