@@ -124,6 +124,7 @@ named after its symptom. An entry that another names without a directory is in o
 - [200 clients](many-clients.md)
 - [What 200 consoles cost the plant](console-load.md)
 - [The alarm log](alarm-log.md)
+- [Links that the path alarms cannot tell apart](ambiguous-links.md)
 - [One log for users, audit entries and acknowledgements](audit-log.md)
 - [What an acknowledgement covers, and which rows fold](alarm-acknowledgement.md)
 - [Where the console's trends are kept](console-trends.md)

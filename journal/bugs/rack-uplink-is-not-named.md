@@ -17,6 +17,6 @@
   links, because [the last link of a failed switch](failed-unit-switch-uplink-is-not-named.md) has none either.
 - **Result,** with [the fix for retained alarms](healthy-link-named-after-trunk-repair.md). In 1,000 random runs with up to three link failures and two
   groups of stopped nodes, 5 healthy links are named instead of 66, and 1,546 failed ones instead of 1,544. Six are named later, by up to 161 cycles.
-- **Still open.** The four runs with those 5 have three link failures and a stopped controller. A failed link explains no path until it is named.
+- **Left then.** The four runs with those 5 have three link failures and a stopped controller. A failed link explains no path until it is named.
 - **Tests.** `test_healthy_link_is_not_named_on_the_evidence_of_one_path`, `AlarmLogTest.LinkWhose*` and `UplinkStaysNamedWithoutItsPathsOfTheShortestLease`.
-  `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` is expected to fail: [a partial fix](working-path-does-not-clear-healthy-uplink.md) was reverted.
+  `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` passes with [the rules for ambiguous links](../ambiguous-links.md), after [a partial fix](working-path-does-not-clear-healthy-uplink.md) was reverted.

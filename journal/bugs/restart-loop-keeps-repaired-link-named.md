@@ -11,10 +11,8 @@
 
 ## Still open
 
-The previous release has all three. Each has an expected failure in `tests/system/test_liveliness.py`.
+[The rules for ambiguous links](../ambiguous-links.md) fixed a clear of 80 ms after a second stop, and the naming of a rack's uplink for the link of its only running controller.
+One case keeps two expected failures in `tests/system/test_liveliness.py`:
 
-- **The cost of the bound.** If a node stops again before its timer expires, its next return can clear the alarm of a link that is still down, for 80 ms.
-- **A healthy uplink is named** if the link of a rack's only running controller fails, because both failures give the same path alarms. After the other
-  controller's return, this is corrected 90 ms later than before the fix for restarts, instead of 250 ms later.
 - **A failed link is not named** while the only other controller of its rack restarts repeatedly, because the uplink appears failed
   during each stop. [A fix for short stops](brief-uplink-failure-masks-failed-link.md) was reverted.

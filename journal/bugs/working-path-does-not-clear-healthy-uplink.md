@@ -8,5 +8,5 @@
 - **Result.** In 700 runs, half of them variations of this case, 122 healthy links were named instead of 595. In these and 3,200 random runs, which
   also served to refine the rule, it made no run
   worse by the [measures of the sweep](link-down-settling-per-path.md).
-- **Still open.** Those runs had no lossy link. With one, the fix [named a healthy link during a switch reboot](switch-reboot-with-lossy-link-names-healthy-link.md).
-- **Test.** `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed` is expected to fail.
+- **Why it was reverted.** Those runs had no lossy link. With one, the fix [named a healthy link during a switch reboot](switch-reboot-with-lossy-link-names-healthy-link.md).
+- **Test.** `test_healthy_link_is_not_named_while_two_further_failures_are_unnamed`. It passes with [the rules for ambiguous links](../ambiguous-links.md), under which such a link still masks those behind it.

@@ -85,8 +85,6 @@ def test_link_of_a_node_that_was_paused_during_a_repair_is_not_named():
     assert "u01.s2/b,link_down" not in run_peerex("export", "run", "alarms").stdout
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/bugs/rack-uplink-is-not-named.md")
 def test_healthy_link_is_not_named_while_two_further_failures_are_unnamed():
     scenario = write_scenario("""duration_ms = 700
         plant.unit_count = 3
@@ -131,10 +129,7 @@ def measure_link_alarm_times(events):
             for row in rows if (row["observer"], row["alarm"]) == ("gateway1", "link_down")}
 
 
-@pytest.mark.parametrize("loss_ratio", [
-    0.84,
-    pytest.param(0.8, marks=[pytest.mark.known_bug, pytest.mark.xfail(
-        strict=True, reason="journal/bugs/lossy-uplink-names-healthy-node-links.md")])])
+@pytest.mark.parametrize("loss_ratio", [0.84, 0.8])
 def test_lossy_uplink_masks_the_links_behind_it(loss_ratio):
     times_ms = measure_link_alarm_times(f"""
         {{ at_ms = 200, type = "link_noise", target = "a.u01/up", loss_ratio = {loss_ratio} }}""")
@@ -171,8 +166,6 @@ def test_link_behind_a_repaired_uplink_is_named_during_a_restart_loop(interval_m
     assert measure_restart_loop(interval_ms)["u01.c1/a", True] < 1000
 
 
-@pytest.mark.known_bug
-@RESTART_XFAIL
 def test_rack_uplink_is_not_named_for_a_link_that_fails_while_the_other_controller_is_stopped():
     assert ("a.rack1/up", True) not in measure_link_alarm_times("""
         { at_ms = 180, type = "crash", target = "u02.c1", duration_ms = 100 },
@@ -188,8 +181,6 @@ def test_link_is_named_if_it_fails_just_before_a_restart_loop():
           repeat_count = 13, repeat_interval_ms = 100 }""")
 
 
-@pytest.mark.known_bug
-@RESTART_XFAIL
 def test_link_stays_named_through_a_second_crash_within_the_settling_time():
     assert measure_link_alarm_times("""
         { at_ms = 100, type = "link_down", target = "u02.c2/a" },
@@ -233,8 +224,6 @@ def test_rack_uplink_is_not_named_for_the_link_of_its_only_running_controller():
     assert "a.rack1/up,link_down" not in alarms
 
 
-@pytest.mark.known_bug
-@pytest.mark.xfail(strict=True, reason="journal/bugs/link-down-clears-at-a-repair-on-the-other-lan.md")
 def test_link_stays_named_through_a_repair_on_the_other_lan():
     scenario = write_scenario("""duration_ms = 900
         plant.unit_count = 2
@@ -246,13 +235,68 @@ def test_link_stays_named_through_a_repair_on_the_other_lan():
     assert "b.u01/up,link_down,0" not in alarms
 
 
-@pytest.mark.parametrize("interval_ms", [
-    12,
-    pytest.param(17, marks=[pytest.mark.known_bug, pytest.mark.xfail(
-        strict=True, reason="journal/bugs/flapping-link-names-healthy-bridge-links.md")])])
+@pytest.mark.parametrize("interval_ms", [12, 17])
 def test_repeated_outages_of_a_trunk_name_no_healthy_link(interval_ms):
     """With an `interval_ms` of 12, the outages are contiguous."""
     times_ms = measure_link_alarm_times(f"""
         {{ at_ms = 307, type = "link_down", target = "a.hall/up", duration_ms = 12, \
            repeat_count = 5, repeat_interval_ms = {interval_ms} }}""")
     assert {link for link, _ in times_ms} <= {"a.hall/up"}
+
+
+def test_uplink_is_not_named_for_the_last_working_link_behind_it():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 172, type = "link_down", target = "u02.c2/a" },
+        { at_ms = 586, type = "link_down", target = "u01.c2/a" }""")
+    assert {link for link, _ in times_ms} - {"u01.c2/a"} == {"u02.c2/a"}
+
+
+def test_links_that_fail_together_in_one_direction_are_named_after_the_wait_for_a_common_cause():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 200, type = "link_down", target = "u01.b[12]/a", direction = "out" }""")
+    assert times_ms.keys() == {("u01.b1/a", True), ("u01.b2/a", True)}
+
+
+def test_cuts_and_a_reboot_on_a_ring_name_only_their_own_cables():
+    scenario = write_scenario("""duration_ms = 3000
+        plant.unit_count = 3
+        network.topology = "hsr-ring"
+        event = [{ at_ms = 200, type = "link_down", target = "?.u02/ring" },
+                 { at_ms = 700, type = "link_down", target = "?.u03/ring", duration_ms = 600 },
+                 { at_ms = 2000, type = "switch_reboot", target = "?.rack2", duration_ms = 500 }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run", expected_status=1)
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    assert {row["subject"] for row in rows if row["alarm"] == "link_down"} == {
+        f"{lan}.{switch}/ring" for lan in "ab" for switch in ("u02", "u03", "rack2")}
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/ambiguous-links.md")
+def test_ring_cut_on_each_lan_in_another_cable_names_no_healthy_direction():
+    scenario = write_scenario("""duration_ms = 900
+        plant.unit_count = 3
+        network.topology = "hsr-ring"
+        event = [{ at_ms = 138, type = "link_down", target = "b.rack3/ring" },
+                 { at_ms = 301, type = "link_down", target = "a.rack4/ring" }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    rows = csv.DictReader(run_peerex("export", "run", "alarms").stdout.splitlines())
+    assert {row["subject"] for row in rows if row["alarm"] == "link_down"} <= {"b.rack3/ring", "a.rack4/ring"}
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/ambiguous-links.md")
+def test_lossy_rack_uplink_names_no_healthy_controller_link():
+    times_ms = measure_link_alarm_times("""
+        { at_ms = 260, type = "link_noise", target = "a.rack3/up", loss_ratio = 0.7 },
+        { at_ms = 172, type = "link_down", target = "u02.b6/a", duration_ms = 536 }""")
+    assert {link for link, _ in times_ms} <= {"a.rack3/up", "u02.b6/a"}
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(strict=True, reason="journal/bugs/slow-sensors-with-second-fault-hide-trip.md")
+def test_gateway_does_not_declare_a_sensor_dead_before_its_first_late_status():
+    scenario = write_scenario("""duration_ms = 900
+        plant.unit_count = 1
+        event = [{ at_ms = 100, type = "slow", target = "u01.s1", delay_us = 500000 }]""")
+    run_peerex("run", scenario, "--runtime", "inprocess", "--output", "run")
+    assert "gateway1,u01.s1,node_dead,1" not in run_peerex("export", "run", "alarms").stdout

@@ -12,6 +12,11 @@ constexpr StepIndex kRootLinkDelayCycles = 20;
 constexpr StepIndex kInnerLinkDelayCycles = kStatusPeriodCycles + 20;
 /// The path alarms with a long lease clear up to one period after those with a short one.
 constexpr StepIndex kMaskingCycles = StepIndex{2} * kHeartbeatPeriodCycles;
+/// A control path that resumes, after a restart or a repair on the other LAN, counts as working for its lease and until
+/// its new alarm has arrived.
+constexpr StepIndex kClearDelayCycles = 40;
+/// A lossy link takes down other paths within this time, and no link behind it seems to fail for longer.
+constexpr StepIndex kCommonCauseCycles = 500;
 /// Ascending. After a node's return, a path's alarm is raised within its lease, and then has to arrive.
 constexpr std::array kSettlingLeasesCycles{kControlLeaseCycles,
                                            get_topic_spec(Topic::kHeartbeat).qos.liveliness_lease_cycles};
@@ -139,6 +144,7 @@ void LinkMonitor::update_alarms(const AlarmCollector& collector, const std::vect
         for (const DeviceId device : plant_.topology[lan].ring)
           failed_links_[lan][device] = is_cut[device] || (links_[lan][device].is_named && is_still_cut[device]);
       }
+      mark_ambiguous_links(lan, alarms, reachable_limits);
       is_lan_healthy_[lan] = false;
     }
   }
@@ -238,7 +244,8 @@ void LinkMonitor::confirm_named_links(LanId lan, const PathAlarms& alarms, const
 
 void LinkMonitor::count_paths(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits, StepIndex step) {
   for (Link& link : links_[lan]) {
-    for (PortCount& port : link.ports) port.down_count = port.dead_count = port.outdated_count = 0;
+    for (PortCount& port : link.ports)
+      port.down_count = port.dead_count = port.outdated_count = port.total_alarm_count = 0;
     link.has_reachable_node = false;
   }
   for (NodeId node = 0; node < static_cast<NodeId>(limits.size()); ++node) {
@@ -250,6 +257,7 @@ void LinkMonitor::count_paths(LanId lan, const PathAlarms& alarms, const LeaseLi
     if (path.exceeds_limits(limits)) return;
     visit_ports(lan, path, [&](const Link&, PortCount& port) {
       if (port.lease_cycles == path.lease_cycles) ++(port.*count);
+      if (count != &PortCount::outdated_count) ++port.total_alarm_count;
     });
   };
   if (std::ranges::none_of(alarms, [&](const PathAlarm& alarm) { return !alarm.is_dead && alarm.lan == lan; })) return;
@@ -270,7 +278,9 @@ void LinkMonitor::count_reachable_paths(LanId lan, const LeaseLimits& limits) {
   for (const Path& path : paths_) {
     if (path.exceeds_limits(limits)) continue;
     visit_ports(lan, path, [&](const Link&, PortCount& port) {
-      if (path.lease_cycles < port.lease_cycles) port = {.lease_cycles = path.lease_cycles};
+      if (path.lease_cycles < port.lease_cycles)
+        port = {.lease_cycles = path.lease_cycles, .total_count = port.total_count};
+      ++port.total_count;
       if (path.lease_cycles == port.lease_cycles) ++port.path_count;
     });
   }
@@ -385,6 +395,90 @@ std::vector<bool> LinkMonitor::find_cut_ring_links(LanId lan, const PathAlarms& 
   return is_cut;
 }
 
+bool LinkMonitor::is_behind(LanId lan, DeviceId device, DeviceId uplink) const {
+  while (device != kNoDevice && device != uplink) device = links_[lan][device].parent;
+  return device == uplink;
+}
+
+template <typename Predicate>
+std::vector<bool> LinkMonitor::find_exclusive_paths(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits,
+                                                    Predicate is_rival) {
+  std::vector<bool> has_exclusive_path(links_[lan].size());
+  std::vector<DeviceId> crossed_links;
+  for (const auto& [path, is_dead, alarm_lan] : alarms) {
+    if (is_dead || alarm_lan != lan || path.exceeds_limits(limits)) continue;
+    crossed_links.clear();
+    visit_ports(lan, path, [&](const Link& link, const PortCount& port) {
+      const auto device = static_cast<DeviceId>(&link - links_[lan].data());
+      if (failed_links_[lan][device] && (port.has_failed || link.depth == 0)) crossed_links.push_back(device);
+    });
+    for (const DeviceId device : crossed_links) {
+      if (std::ranges::none_of(crossed_links, std::bind_front(is_rival, device))) has_exclusive_path[device] = true;
+    }
+  }
+  return has_exclusive_path;
+}
+
+void LinkMonitor::mark_ambiguous_links(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits) {
+  std::vector<Link>& links = links_[lan];
+  const LanTopology& topology = plant_.topology[lan];
+  for (Link& link : links) link.is_ambiguous = false;
+  if (std::ranges::equal(failed_links_[lan], links, {}, {}, &Link::is_named)) return;
+
+  // The ring's links between two switches with reachable nodes have the same paths. Only the outer two can be told.
+  std::vector<DeviceId> ring_sections(links.size(), kNoDevice);
+  std::vector<bool> is_section_end(links.size());
+  for (const DeviceId device : topology.ring) {
+    DeviceId& section = ring_sections[device] = device;
+    for (std::size_t count = 0; count < topology.ring.size() && !links[section].has_reachable_node; ++count)
+      section = topology.devices[section].ring_next;
+    if (links[device].has_reachable_node)
+      is_section_end[device] = is_section_end[topology.devices[device].ring_next] = true;
+  }
+  const std::vector<bool> has_exclusive_path =
+      find_exclusive_paths(lan, alarms, limits, [&](DeviceId device, DeviceId other) {
+        return links[device].depth == 0 ? links[other].depth == 0 && ring_sections[other] != ring_sections[device]
+                                        : !is_behind(lan, other, device);
+      });
+  // A link has the paths of the only one behind it that has a reachable node and is not named.
+  std::vector<int> child_counts(links.size());
+  std::vector<int> open_child_counts(links.size());
+  for (const Link& link : links) {
+    if (link.parent == kNoDevice) continue;
+    ++child_counts[link.parent];
+    if (link.has_reachable_node && !link.is_named) ++open_child_counts[link.parent];
+  }
+  const auto has_working_path = [](const PortCount& port) {
+    return !port.has_failed || port.down_count + port.dead_count < port.path_count;
+  };
+  for (std::size_t device = 0; device < links.size(); ++device) {
+    Link& link = links[device];
+    if (link.depth == 0) {
+      link.is_ambiguous = !is_section_end[device] || !has_exclusive_path[device];
+    } else if (std::ranges::any_of(link.ports, &PortCount::has_failed)) {
+      // A failed switch leaves no link with a path of its own, nor with a working one.
+      link.is_ambiguous = (!has_exclusive_path[device] && std::ranges::all_of(link.ports, has_working_path)) ||
+                          (open_child_counts[device] == 1 && child_counts[device] > 1);
+    }
+  }
+}
+
+bool LinkMonitor::may_have_common_cause(LanId lan, DeviceId device, StepIndex step) const {
+  const std::vector<Link>& links = links_[lan];
+  if (links[device].depth <= 1) return false;
+  DeviceId root_link = device;
+  while (links[root_link].depth > 1) root_link = links[root_link].parent;
+  const int min_count = std::ranges::all_of(links[device].ports, &PortCount::has_failed) ? 3 : 1;
+  int count = 0;
+  for (DeviceId other = 0; other < static_cast<DeviceId>(links.size()) && count < min_count; ++other) {
+    const std::optional<StepIndex>& other_step = links[other].unexplained_step;
+    if (other_step && step - *other_step < kCommonCauseCycles && is_behind(lan, other, root_link) &&
+        !is_behind(lan, other, device) && !is_behind(lan, device, other))
+      ++count;
+  }
+  return count == min_count;
+}
+
 void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core) {
   const StepIndex step = core.get_participant().get_step();
   const std::vector<Device>& devices = plant_.topology[lan].devices;
@@ -404,16 +498,28 @@ void LinkMonitor::report_links(LanId lan, const std::vector<bool>& has_failed, N
       if (port.has_failed) link.failure_lease_cycles = std::min(link.failure_lease_cycles, port.lease_cycles);
     }
     const StepIndex delay_cycles = link.depth == 1 ? kRootLinkDelayCycles : kInnerLinkDelayCycles;
-    const bool was_named = step - delay_cycles > link.failure_step;
+    const bool was_named = link.is_named;
     if (!link.has_reachable_node) link.evidence_step = step + kInnerLinkDelayCycles;
+    if (has_failed[device]) link.evidence_step = std::max(link.evidence_step, step + kClearDelayCycles);
     const bool is_failing = has_failed[device] || (was_named && step < link.evidence_step);
     if (is_failing) link.masking_end_step = step + kMaskingCycles;
     bool is_masked = is_ring_masking && !devices[device].is_ring_switch();
     for (DeviceId parent = devices[device].parent; parent != kNoDevice; parent = devices[parent].parent)
       is_masked |= step < links[parent].masking_end_step;
     // A link that was named before the one in front of it failed stays named.
-    link.failure_step = is_failing && (was_named || !is_masked) ? std::min(link.failure_step, step) : kNoStep;
-    link.is_named = step - delay_cycles >= link.failure_step;
+    link.failure_step =
+        is_failing && (was_named || !(is_masked || link.is_ambiguous)) ? std::min(link.failure_step, step) : kNoStep;
+    const bool is_doubtful = !was_named && link.failure_step != kNoStep && may_have_common_cause(lan, device, step);
+    const auto has_only_down_paths = [](const PortCount& port) {
+      return port.has_failed && port.total_alarm_count >= port.total_count;
+    };
+    if (is_doubtful && std::ranges::none_of(link.ports, has_only_down_paths)) link.failure_step = step;
+    link.is_named = step - (is_doubtful ? kCommonCauseCycles : delay_cycles) >= link.failure_step;
+    if (link.is_named || is_masked) {
+      link.unexplained_step.reset();
+    } else if (is_failing) {
+      link.unexplained_step = step;
+    }
     core.set_condition({.subject = device, .alarm = Alarm::kLinkDown, .active = link.is_named, .lan = lan});
   }
 }

@@ -11,6 +11,8 @@ namespace peerex {
 /// alarms, so a link to a switch with further switches behind it has also failed if all their nodes are silent.
 /// A link behind a failed one is not named. A named link stays so while no node behind it is reachable.
 /// A new failure needs evidence that is neither outdated nor explained by a named link; see discard_new_failures().
+/// A failed link whose evidence another failure could give as well masks those behind it, but is not named; see
+/// mark_ambiguous_links() and may_have_common_cause().
 ///
 /// Neighbouring links of a ring share nearly all their paths, so one has failed only if all its paths of every lease
 /// are down. The rule above tells sooner that some ring link has failed, and then masks the links of all trees.
@@ -63,6 +65,9 @@ class LinkMonitor {
     int independent_down_count = 0;
     /// A named link directly behind it has a shorter lease, so a failure of their switch shows there first.
     bool is_detected_late = false;
+    /// The paths of any lease between reachable nodes, and those of them that are down or dead.
+    int total_count = 0;
+    int total_alarm_count = 0;
   };
   struct Link {
     /// Towards the root, and from it.
@@ -82,11 +87,15 @@ class LinkMonitor {
     bool is_named = false;
     /// It is named, and its own node is unsettled or the paths between settled nodes still show its failure.
     bool is_confirmed = false;
+    /// The path alarms cannot tell its failure from that of other links.
+    bool is_ambiguous = false;
+    /// The last step in which it was failing, and neither named nor masked.
+    std::optional<StepIndex> unexplained_step;
 
     template <typename Archive>
     void serialize(Archive& archive) {
       archive(ports, failure_step, failure_lease_cycles, masking_end_step, has_reachable_node, evidence_step, is_named,
-              is_confirmed);
+              is_confirmed, is_ambiguous, unexplained_step);
     }
   };
   /// An observer's path alarms on one LAN from before it became unreachable. A paused observer cannot clear them.
@@ -143,6 +152,17 @@ class LinkMonitor {
                                                     const std::vector<bool>& is_supported) const;
   /// Returns, by DeviceId, the ring's links whose paths within `limits` are all down.
   [[nodiscard]] std::vector<bool> find_cut_ring_links(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits);
+  /// Sets Link::is_ambiguous. Requires failed_links_.
+  void mark_ambiguous_links(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits);
+  /// Returns, by DeviceId, whether a down path crosses the link and no failed link that `is_rival(link, other)`
+  /// selects.
+  template <typename Predicate>
+  [[nodiscard]] std::vector<bool> find_exclusive_paths(LanId lan, const PathAlarms& alarms, const LeaseLimits& limits,
+                                                       Predicate is_rival);
+  [[nodiscard]] bool is_behind(LanId lan, DeviceId device, DeviceId uplink) const;
+  /// Returns whether so many other links behind the same root link have just failed, that a lossy or flapping link in
+  /// front of them is the likelier cause. Such a link takes down only some paths, mostly in one direction.
+  [[nodiscard]] bool may_have_common_cause(LanId lan, DeviceId device, StepIndex step) const;
   void report_links(LanId lan, const std::vector<bool>& has_failed, NodeCore& core);
 
   const PlantConfig& plant_;
