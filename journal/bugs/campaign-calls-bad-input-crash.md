@@ -4,4 +4,4 @@
 - **Cause.** Only the first 32 schedules are validated, and any later error ended the run's process.
 - **Fix.** Such a run fails with the cause `no_operating_point`.
 - **Cost.** None.
-- **Test.** `fixed/test_campaign_calls_bad_input_crash.py`.
+- **Test.** `fixed/test_campaign_reports_invalid_seed_as_crash.py`.

@@ -4,4 +4,4 @@
 - **Cause.** The study had one moment `dump` for the whole cascade.
 - **Fix.** Each station whose dump contains no such moment adds one. A station without records gets a warning.
 - **Cost.** Each further moment adds a third to the cases.
-- **Test.** `fixed/test_cascade_study_misses_dump.py`.
+- **Test.** `fixed/test_cascade_study_misses_a_stations_dump.py`.

@@ -43,6 +43,17 @@ def test_damaged_records_are_repaired_although_every_host_has_one(hosts, names):
     check_all_hosts(hosts, token, expected)
 
 
+@pytest.mark.parametrize("text", ['{"format_version": 1, "identifier": 12345, "unit_count": 1}', '{"format_'],
+                         ids=["identifier", "syntax"])
+def test_identity_that_was_damaged_in_a_run_costs_no_setpoint(hosts, text):
+    token, expected = fill_hosts(hosts)
+    for name in "abc":
+        Path(name, "operator/identity.json").write_text(text)
+    stop_plant(hosts)
+    start_all_hosts(hosts)
+    check_all_hosts(hosts, token, expected)
+
+
 @pytest.mark.parametrize("damage", ["byte", "truncation", "checksums"])
 def test_damaged_audit_file_of_the_last_candidate_is_repaired(hosts, damage):
     run_peerex("user", "add", "bob", "--directory", "b")
@@ -60,6 +71,23 @@ def test_damaged_audit_file_of_the_last_candidate_is_repaired(hosts, damage):
     start_all_hosts(hosts)
     check_all_hosts(hosts, token, expected)
     assert "bob" not in run_peerex("user", "list", "--directory", "c").stdout
+
+
+def test_outdated_volume_gives_no_verdict_if_no_live_host_has_the_last_run(hosts):
+    fill_plant("b")
+    stop_plant(hosts)
+    shutil.copytree("a/nodes", "old_volume")
+    start_all_hosts(hosts)
+    hosts.kill_host("c")
+    run_peerex("setpoint", "u01", 1.002, "--directory", "b")
+    stop_plant(hosts)
+    shutil.rmtree("a/nodes")
+    Path("old_volume").rename("a/nodes")
+    for path in ("b", "a/operator/replication/replica-s1", "c/operator/replication/replica-s1"):
+        shutil.rmtree(path)
+    start_all_hosts(hosts)
+    stop_plant(hosts, "a")
+    assert read_verdict("a") == "no_verdict"
 
 
 @pytest.mark.parametrize("is_lost", [False, True])

@@ -2,10 +2,12 @@
 
 #include <set>
 
+#include "core/error.h"
 #include "core/file_tree.h"
 #include "core/state_archive.h"
 #include "operator/audit/audit_format.h"
 #include "operator/plant/durable_files.h"
+#include "operator/runner/setpoint_stores.h"
 
 namespace peerex {
 namespace {
@@ -56,9 +58,28 @@ void reject_empty_volumes(const PlantDirectory& directory, const DiskChecksums& 
   for (const std::string& name : volumes) reject_empty_directory(directory.get_path() / name);
 }
 
+/// The operator may delete an ended run. An absent volume leaves their directory empty, without even its marker.
+bool is_in_deleted_run(const PlantDirectory& directory, const std::string& name) {
+  const fs::path runs_path = directory.get_path() / kEndedRunsPath;
+  const std::size_t end = name.find('/', kEndedRunsPath.size() + 1);
+  return name.starts_with(kEndedRunsPath) && end != std::string::npos &&
+         !is_present(directory.get_path() / name.substr(0, end)) && is_directory(runs_path) && !fs::is_empty(runs_path);
+}
+
+bool has_plant_identity(const PlantDirectory& directory, const PlantConfig& plant) try {
+  return find_plant_identifier(directory, plant.layout) == plant.identifier;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
-ContentId store_disk_checksums(const PlantDirectory& directory) {
+ContentId store_disk_checksums(const PlantDirectory& directory, const PlantConfig& plant) {
+  // No replica reads this file, and the next run discards every store that does not match it.
+  if (!has_plant_identity(directory, plant)) {
+    remove(directory.get_state_directory() / "identity.json");
+    record_plant_identity(directory, plant);
+  }
   DiskChecksums checksums;
   // No content has the checksum 0, so an unreadable file later counts as damaged.
   for (const std::string& name : list_inherited_files(directory))
@@ -81,6 +102,7 @@ DiskChanges find_disk_changes(const PlantDirectory& directory, const std::option
   DiskChecksums& checksums = changes.damaged_files;
   load_state_bytes(std::as_bytes(std::span(*text)), checksums);
   reject_empty_volumes(directory, checksums);
+  std::erase_if(checksums, [&](const auto& entry) { return is_in_deleted_run(directory, entry.first); });
   for (const std::string& name : list_inherited_files(directory)) {
     const auto entry = checksums.find(name);
     if (entry == checksums.end()) {

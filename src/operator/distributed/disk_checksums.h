@@ -5,6 +5,7 @@
 #include <string>
 
 #include "checkpoint/content_store.h"
+#include "config/plant.h"
 #include "operator/plant/plant_directory.h"
 
 // Shows whether a host still has the files that its last run left. A volume can be unmounted or have older files, and
@@ -23,8 +24,8 @@ inline constexpr const char* kDiskChecksumsPath = "operator/run_end.checksums";
 /// By the path in the host's directory of each file that the next run inherits.
 using DiskChecksums = std::map<std::string, ContentId>;
 
-/// Reads all those files, and writes kDiskChecksumsPath. Returns that file's checksum.
-[[nodiscard]] ContentId store_disk_checksums(const PlantDirectory& directory);
+/// Reads all those files, and writes kDiskChecksumsPath. Returns that file's checksum. `plant` is that of the run.
+[[nodiscard]] ContentId store_disk_checksums(const PlantDirectory& directory, const PlantConfig& plant);
 
 struct DiskChanges {
   /// The expected checksums of the files that are absent, unreadable or different. If kDiskChecksumsPath is among them,

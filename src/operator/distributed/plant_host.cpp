@@ -39,6 +39,8 @@ struct PendingRepair {
   DiskChecksums damaged_files;
   /// These have no intact copy of any of the files.
   HostSet asked_hosts{};
+  /// One of asked_hosts lacked the run's end, which it may still be computing.
+  bool has_outdated_host = false;
 };
 
 /// Returns whether the log entry has a request other than a read.
@@ -232,7 +234,7 @@ class PlantHost {
       log_host_message(fmt::format("no host has an intact copy of {} files, such as {}; the run starts without one",
                                    files.size(), files.begin()->first));
     }
-    const bool has_gap = !files.empty() && list_unasked_hosts().any();
+    const bool has_gap = !files.empty() && (list_unasked_hosts().any() || repair_->has_outdated_host);
     repair_.reset();
     return RunSource{directory_, end, has_gap};
   }
@@ -246,6 +248,7 @@ class PlantHost {
     DiskChecksums& files = repair_->damaged_files;
     for (const auto& [host, report] : monitor_.list_live_reports()) {
       if (files.empty() || !list_unasked_hosts()[host]) continue;
+      repair_->has_outdated_host |= report.finished_run_number != end.number;
       const bool lacked_checksums = files.contains(kDiskChecksumsPath);
       repair_->asked_hosts[host] = disk_repair_.fetch_files(host, files, exit_request_.get_token());
       if (!lacked_checksums || !files.empty()) continue;
@@ -414,8 +417,8 @@ class PlantHost {
       const Verdict verdict = add_gap_verdict(combine_verdicts(start.earlier_verdict, result.verdict), start.log_index);
       const TimingConfig& timing = start.scenario.plant.timing;
       mark_cycle_limit(directory_, timing.first_cycle + result.duration_ns / from_us(timing.cycle_us) + 1);
-      write_run_end(directory_,
-                    {start.number, replica.get_log_index(), verdict, false, store_disk_checksums(directory_)});
+      write_run_end(directory_, {start.number, replica.get_log_index(), verdict, false,
+                                 store_disk_checksums(directory_, start.scenario.plant)});
       store_runs(start, executor, &result, verdict);
       try_write(options_, [this] { legacy_share_.remove_preserved_share(); });
       if (const std::set<BootId>& boots = replica.get_stopped_boots(); boots.contains(monitor_.get_boot_id()))

@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 
-from harness.check import IS_CONTROL, run_check
+from harness.check import IS_CONTROL, run_check, wait_for_value
 from harness.hosts import Cluster, get_address
 
 
@@ -29,15 +29,24 @@ def check_bug(_):
     )
     cluster.start_plant("abc")
     time.sleep(2)
-    block_large_packets("a", "b")
+
+    def find_executor():
+        """A busy machine can move it, also to the rack."""
+        name = cluster.wait_for_status("a")["run"]["simulator_host"]
+        if name == "b":
+            cluster.run_command("a", "drain", "b")
+        return name != "b" and name
+
+    executor = wait_for_value(find_executor, "an executor other than the rack")
+    block_large_packets(executor, "b")
     # The entry of this request is the first large message of host b.
     fault = {"type": "link_down", "target": ["u01.b2/b"] * 200, "duration_ms": 1}
     cluster.send_request("b", "faults", fault, timeout_s=0.3)
-    repair = threading.Timer(2 if IS_CONTROL else 12, cluster.block_hosts, ("a", ""))
+    repair = threading.Timer(2 if IS_CONTROL else 12, cluster.block_hosts, (executor, ""))
     repair.start()
     # The rack's reply to this crash is queued behind it.
     threading.Timer(
-        1, cluster.send_request, ("a", "faults", {"type": "crash", "target": "u01.c1", "duration_ms": 20})
+        1, cluster.send_request, (executor, "faults", {"type": "crash", "target": "u01.c1", "duration_ms": 20})
     ).start()
     start_time = time.monotonic()
     exit_status, output = cluster.run_command("b", "down")
