@@ -177,19 +177,19 @@ The reader was a model that had written none of them. The rule: when a fault tes
 | Change | Finding | Result |
 |---|---|---|
 | The manual admitted that an acknowledged setpoint can stay `unknown` in the audit log | The simulator has since derived that result itself, and the sentence is gone. But see the trial of hosts below | No allowance is left |
-| The reply to a gateway's `crash` or `pause` does not wait for its audit entry's sync | Wider than its cause: a power loss lost the confirmed entry also for the command line and the other gateway | [Fixed for those](bugs/gateway-crash-is-confirmed-before-its-audit-entry.md). **Open** for a gateway's own crash, with an expected failure |
+| The reply to a gateway's `crash` or `pause` does not wait for its audit entry's sync | Wider than its cause: a power loss lost the confirmed entry also for the command line and the other gateway | [Fixed for those](bugs/gateway-crash-is-confirmed-before-its-audit-entry.md). Since fixed for a gateway's own crash too |
 | The handover test repeated its request | The earlier test was right. Since bc2b54b5 a request waits for its target, and the test makes one | Strict again |
 | The test of an earlier run's request accepted that the cut-off host exits without a reply | That exit is right: the stop names every known boot, also of a host that counts as failed, so no order of the test excludes it. But the test passed with the run's check removed. Its request had no audit report, and could expire | The request is valid and lasts. A reply must name the ended run, and that host must rejoin; without one, it must exit with 0. It fails without the check |
-| The trial of hosts got 2 cores and a quarter of real time, after followers had lagged | A changed workload. One run of 20 steps with 1 core and real time, at a load average of 120, completed. In it, 9 audit entries went from `acknowledged` back to `unknown`, when a gateway reported its timeout late | The original settings are the defaults again. The entries are a bug of the product |
+| The trial of hosts got 2 cores and a quarter of real time, after followers had lagged | A changed workload. One run of 20 steps with 1 core and real time, at a load average of 120, completed. In it, 9 audit entries went from `acknowledged` back to `unknown`, when a gateway reported its timeout late | The original settings are the defaults again. The entries were a bug of the product, [since fixed](bugs/acknowledged-audit-entry-returns-to-unknown.md) |
 | A rollback test no longer bounded the time to six lost records | The old bound was wrong, and failed 4 of 10 runs: 1,600 ms after the trigger is the instant at which the nodes first give up | All six must be `lost` after 2,100 ms |
 | The replay after a failed sync no longer had a crash before the logged fault | A lost scenario, which passes 10 of 10 runs | A test again |
 | After a reboot with one host absent, the plant waits for it or for `declare-lost`. The rollback tests use that command, and one accepts a lost fault | The survivors cannot tell this from a rolled-back disk, and continuing lost confirmed inputs. The fault is lost only after the declaration, and the test requires that the run does not pass | Accepted; read |
 | A rollback test waits for a decision at each boot | A stronger precondition for the same expectation | Accepted; read |
 | An unanswered retry that may expire has 100 ms more | It applies only where a reply of `request_id_expired` is right, which has no time limit, so no run with a reply is judged differently | Accepted; read. The id log's wait behind the alarm log was not measured again |
-| Both checkers accept more expiries of ids | An expiry never changes a setpoint, and the rules for crashed peers and disk faults have been narrowed. `may_expire_by_other_request` still excuses every declared station request on used disks or after the first window | **Objected** to that rule; read |
+| Both checkers accept more expiries of ids | An expiry never changes a setpoint, and the rules for crashed peers and disk faults have been narrowed. `may_expire_by_other_request` still excuses every declared station request on used disks or after the first window | Objected to that rule; read. It has since been bounded by the request that the id names, but still excuses if that is older than the window or not in a station's mode |
 | A setpoint's excuse decays into joint control | The machine still responds to the step. The width is the step's own, and tests require `fail` for a smaller or older one | Accepted; read |
 | The envelope of a resynchronisation, and `limited` for an overshoot into the setpoint range | Each of the four causes is the regulator's documented behaviour. The second can turn only `fail` into `outside` | Accepted; read |
-| In joint control, cut-off gateways make every breach of `voltage` `outside` | It never gives `pass`. But a unit must hold its voltage then, and with stopped gateways that is judged | **Objected**; read |
+| In joint control, cut-off gateways make every breach of `voltage` `outside` | It never gives `pass`. But a unit must hold its voltage then, and with stopped gateways that is judged | Objected; read. [Since fixed](bugs/gateway-faults-excuse-joint-control.md) |
 | `state_mismatch` accepts a state that was recomputed from a peer's measurement | That is how a controller rejoins, and its own measurement must be within the noise | Accepted; read |
 | A long `grandmaster_loss` passes with thousands of missed cycles | Run: 2,910 misses, all by bridges whose own clock was beyond the tolerance, while others fired. Any fault of those bridges is judged so, the summary counts the misses and names the premise, and a unit with no firing bridge is `outside` | Accepted |
 | The second checker accepts an expired IEC 104 execution and a removed viewer's 403, and requires a settled station only at an end in joint control | The first needs a higher version or a concurrent request, the second still requires no effect, and the third has no target otherwise | Accepted; read. Its joint excuse is still wider than the manual's, so there it adds nothing to `src/checker` |
@@ -208,14 +208,14 @@ All were read.
 
 | Change | Finding | Result |
 |---|---|---|
-| In a cascade, the final equilibrium is not judged for a unit whose load is final | The model was wrong for stations that differ, but the last rows say nothing about a voltage that still rises. A cascade passes before its overvoltage trip | **Objected.** It trades a false alarm for a false pass |
+| In a cascade, the final equilibrium is not judged for a unit whose load is final | The model was wrong for stations that differ, but the last rows say nothing about a voltage that still rises. A cascade passes before its overvoltage trip | Objected: it traded a false alarm for a false pass. [Since fixed](bugs/cascade-passes-before-overvoltage-trip.md) |
 | The time limits of records continue across windows; a late completion counts only if its limit was judged | Stricter, and tested on both sides of each limit against the whole check | Accepted |
 | A carried location counts as an archive's copy | The previous check saw that copy and judged the time before it, and a later wipe ends it | Accepted |
 | An abandoned attempt excuses no expired execution; a return's audit entry is always required | Stricter | Accepted |
 | A timing-dependent script of a known bug fails on an import or name error, and in its control | Stricter. Any other exception still skips it | Accepted |
 | The file test throws once before it removes all descriptors; `file_fault.c` counts `O_TMPFILE` as a creation; `slow_sync.c` takes its delay; a speed is a `double` | The same or more faults, and the same assertions | Accepted |
 | The test of a burst on a slow log repeats until its later write is acknowledged | Only then is there a promise, and it is checked each time | Accepted |
-| The test of steady writes on a slow log, which is older, passes if one of 8 attempts does | It shows that such writes can succeed, and no rate | Kept. The refusals are a known bug with a script |
+| The test of steady writes on a slow log, which is older, passes if one of 8 attempts does | It shows that such writes can succeed, and no rate | Kept. The refusals have [since been fixed](bugs/slow-log-refuses-frequent-writes.md) |
 
 ### Checks that did not run
 
@@ -254,3 +254,62 @@ The others were matched with a test by its scenario or name; no old bug was put 
 | `wrong-sign-regulator-is-outside` | `--allow-plugins` | `MachineHealth.SwitchingBelowOnePercentIsNoCauseOfATrip` |
 | `stopped-twin-outlives-launcher` | A twin's process without a plug-in | `test_plugins.py::test_stopped_twin_ends_with_the_launcher` |
 | `twin-kill-changes-digest` | The same | `test_plugins.py::test_killing_the_twin_changes_neither_verdict_nor_digest` |
+
+## The changes from a1fd404d to 958e425b
+
+The reader was a model that had written none of them. It built nothing. A row rests on reading unless it says "Run".
+
+### Rules of the checkers
+
+| Change | Finding | Result |
+|---|---|---|
+| *R*, the change of the common bus that other stations cause, enters joint control, `field_current` and the causes of a trip. It enters *G* for 5 s after their switchings and failures | It is measured, and decays. Two faulty stations could excuse each other. Run: of 6 cascades with high gains or low trip levels, 5 kept their verdict, and one went from `outside` to `fail` | Accepted |
+| Another station's breaker counts at the second exchange, and a later step at an exchange is a switching | That is when it acts, and it counts by its size | Accepted |
+| Events in other stations, and faults of the gateways, excuse only by their size. The twin pauses for another station's failure only in joint control, for 15 s | Stricter | Accepted |
+| An end of the range of setpoints holds no station that moves away from it. No limit acts while the bridges hold | Fewer breaches are excused as `limited` | Accepted |
+| In `hold`, the first value has an uncertainty, and the voltage may settle to the twin's reference | That time was not judged at all | Accepted |
+| A unit that holds another voltage than its twin after a loss of control is not compared with it | Nothing returns it, and its own band of 1% is judged | Accepted |
+| The end of a reload adds 0.006 pu to *G* in joint control and `hold` | A stabiliser answers the corner of a power ramp. It needs one, and a measured ramp | Accepted |
+| After a brief other mode, the second ramp starts from the earlier one | The regulator keeps its reference, and what is left of *W* bounds it | Accepted |
+| A trigger that the nodes have displaced is not `stalled` | It needs 4,096 later triggers, the node's alarm, and a report of the loss | Accepted |
+| Three controllers with two old disks need not start | Wider than its cause, because they must if their stores do not show it. It only gives `outside`, beyond one lost disk | Accepted, with a test that requires that start |
+| Both checkers excuse a `timeout` after a notice that the attempt was overtaken or shed | Neither looks for the later write, so wrong notices would pass both. In `src/checker`, such an attempt without a reply has no time limit. It concerns progress only | **Objected** |
+| The `expired` notice replaces a gateway's lookup. The second checker accepts a port's 503 `overloaded` as `unknown` | The first removes an excuse. The manual already had the second | Accepted |
+
+### Tests
+
+| Change | Finding | Result |
+|---|---|---|
+| The campaign's ESAC8B has `kir` 12 instead of 30 | A changed workload after a failing run. That `fail` was right, but no test kept the case | Accepted, now that `test_overshoot_beyond_a_tenth_of_a_step_fails` does |
+| The campaign's second test compares joint control with its target, not the twin | The same bands, and the twin has another ramp after such faults | Accepted |
+| Three scripts of hosts in `fixed/` wait up to 60 s instead of 2 or 10 | Run: each still shows its bug on a1fd404d | Accepted |
+| The script of `down` on a stalled rack no longer requires that host a is the executor | With another executor it passes without its trigger | **Objected** |
+| The script of IEC 104's memory measures 6 s instead of 15 | The same limit for each second | Accepted |
+| Three tests had asserted a bug: no report after a plug-in's failure, the end of a cascade with one station, and dropped audit entries | The same faults, and more is required | Accepted |
+| Two tests of unpacked backups damage or delete one copy | Equal copies are now recovered, so only that still gives lost records. The undamaged case compares the downloads | Accepted |
+| The client of a hung index waits 60 s instead of 12 | The bug never answers | Accepted |
+| A gateway that crashes itself may lose its reply | Its audit entry is required in either case | Accepted |
+| The request of an earlier run, six lost records after 2,100 ms, the replay after a failed sync, the trial of hosts, and steady writes on a slow log | Each is stricter than at a1fd404d | Accepted |
+| The script of two old disks lost its first setpoint, and two scenarios of high readings were replaced | The former cases are passing tests, and the new ones show what remains | Accepted |
+| A further register, series, field or option in an expectation; removed `xfail` marks | No assertion is weaker | Accepted |
+| The deleted scripts of `known_bugs` | Each bug's entry names a test that exists. That of the checkpoint interval tests only its formula, not the hosts' limit. A clustered server's restart is imitated by a purge. The executor's SIGTERM in a backup requires its exit, not the handover. Three large cases are tested at a small size | Accepted. No old bug was put back |
+
+### Bugs that stay open
+
+| Bug | Finding | Result |
+|---|---|---|
+| [All disks with an input are rolled back](bugs/rollback-of-all-disks-with-an-input.md) | The hosts have the same bytes as after a power loss | Agreed |
+| [An undeclared retry](bugs/undeclared-retry-replaces-newer-setpoint.md) | It cannot be told from a first attempt. A surviving listener would fix the script's case, but a real gateway has none | Agreed |
+| [A restore revives users](bugs/restore-revives-removed-user.md) | Only invalidating every token fixes it, and that breaks what earlier releases promise | Agreed |
+| [A fault whose majority is lost before its commit](bugs/failed-fault-request-takes-effect-later.md) | No protocol makes that reply certain, and it says `unknown` | Agreed |
+| [A second `down` on a failing disk](bugs/failing-disk-ends-plant-and-loses-verdict.md) | Nothing holds the verdict, and none is claimed | Agreed |
+| [Two old disks](bugs/two-old-disks-restore-older-setpoint.md) | No start can decide the rest | Agreed. A gateway's alarm afterwards is left to try |
+| [Versions after power losses](version-time-base.md) | No controller or gateway can order them. A lease on the other nodes' disks could, and two cases are decidable. None of that was built | **A fix is left to try** |
+| [A host that computed differently](bugs/different-computation-before-checkpoint.md) | The argument is one of cost. A second host that computes each interval would find it, and was not tried | **A fix is left to try** |
+| [Lost alarm changes](bugs/alarm-changes-are-lost.md) | Agreed for the last 4 ms, and for two replaced disks. But the attempt worked: it shortened 50 ms to 4, and was reverted for its speed alone | **A fix is left to apply** |
+| [Unconfirmed readings](unconfirmed-readings.md#what-is-left) | A real attempt, measured on new seeds. Its new exclusions of right sensors are milder than a trip. The five remaining failures were not traced | Agreed that it failed in part; not shown to be impossible |
+| [Ambiguous links](ambiguous-links.md#still-open) | A real attempt. The ring's case has the same evidence as another, and the lossy uplink needs loss rates | Agreed for the ring |
+| [A late second copy in a long run](bugs/late-record-passes-in-long-run.md) | A false `pass`, which now has an expected failure. `undecided` beyond the bound, as for awaited triggers, was not tried | **A fix is left to try** |
+| [A replay after two failed writes](bugs/replay-differs-after-slow-version-store-failure.md) | An event could name the lost writes. It has no test | **A fix is left to try** |
+| [Overlapping events](bugs/overlapping-events-take-quadratic-time.md), [the ids of station requests](bugs/station-request-takes-id-record-per-unit.md), and 80 hosts on 8 cores | No fix was tried, and no wrong answer was shown | **A fix is left to try** |
+| [Lasting failures](lasting-failures.md) | The counts add up. It shows equal verdicts for 4.4 s and up to four units, not for slower effects such as a clock's drift or a hot winding | Agreed within that range |
