@@ -13,8 +13,8 @@ namespace peerex {
 /// Longer than the default timeout after which other hosts take a stalled plant over.
 inline constexpr std::chrono::seconds kHangTimeout{8};
 
-/// The states of proc_pid_stat(5) that count as blocked. Waits for a core (R) or for the disk (D) never do, so an
-/// overloaded machine changes no result.
+/// The states of proc_pid_stat(5) that count as blocked. Waits for a core (R) or for a file system (D, or S in one of
+/// its calls) never do, so an overloaded machine changes no result.
 inline constexpr std::string_view kSleepingOrStoppedStates = "STt";
 inline constexpr std::string_view kTracingStopStates = "t";
 

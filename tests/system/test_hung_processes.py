@@ -12,7 +12,7 @@ from background import MARKER_EVENT, read_process_table, read_report, start_peer
 from distributed_clients import advance_plant, stop_plant, wait_for_redundancy
 from distributed_plant import SHARES_WITHOUT_RACKS, TIMEOUT_S, prepare_hosts, wait_for_log
 from ports import find_free_ports
-from program import run_peerex, wait_until, write_scenario
+from program import build_library, run_peerex, wait_until, write_scenario
 from test_distributed_processes import start_plant
 from test_plugins import EXAMPLE, build_plugin, find_twin_process
 
@@ -53,6 +53,33 @@ def test_hung_node_becomes_a_crash_event(options):
     [crash] = [event for event in read_report("run")["events"] if event["target"] == "u01.c2"]
     assert crash["type"] == "crash" and "hung" in crash["cause"]
     assert read_report("run")["digest"] == compute_digest("run/replay.toml")
+
+
+def start_run_with_sleeping_node(**variables):
+    Path("hang").touch()
+    variables.update(LD_PRELOAD=build_library("hung_node.c"), HUNG_NODE_MARKER=os.path.abspath("hang"))
+    scenario = write_scenario("duration_ms = 200\nplant.unit_count = 1\n")
+    return start_peerex("run", scenario, "--output", "run", "--jobs", 1, env=os.environ | variables)
+
+
+def test_deadlocked_node_becomes_a_crash_event():
+    with start_run_with_sleeping_node() as launcher:
+        wait_for_verdict(launcher)
+    [crash] = read_report("run")["events"]
+    assert crash["target"] == "u01.c1" and "hung" in crash["cause"]
+
+
+def test_node_that_sleeps_in_a_file_system_call_is_not_hung():
+    # The open() of a FIFO sleeps in state S, like a request to a stalled FUSE volume.
+    os.mkfifo("fifo")
+    with start_run_with_sleeping_node(HUNG_NODE_FIFO=os.path.abspath("fifo")) as launcher:
+        # The notices come every 5 s, so the second is after the timeout.
+        notices = (line for line in launcher.stdout if "node u01.c1" in line or "hung" in line)
+        for _ in range(2):
+            assert "still waiting" in next(notices)
+        with open("fifo", "r+b", buffering=0):
+            wait_for_verdict(launcher)
+    assert not read_report("run")["events"]
 
 
 def test_hung_twin_is_restarted():
