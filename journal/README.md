@@ -103,6 +103,7 @@ named after its symptom. An entry that another names without a directory is in o
 
 ## Campaigns, sweeps and studies
 
+- [Whether failures of 300 ms stand for lasting ones](lasting-failures.md)
 - [Design of the campaign](campaign-design.md)
 - [What the campaigns found](campaign-defects.md)
 - [Campaign throughput on 32 cores](campaign-scaling.md)
@@ -140,6 +141,7 @@ named after its symptom. An entry that another names without a directory is in o
 
 ## Several machines
 
+- [Three separate machines under load](hosts-under-load.md)
 - [Lockstep across machines](hosts.md)
 - [The channel between hosts](host-channel.md)
 - [What the hosts agree on, and how](host-agreement.md)
@@ -200,6 +202,8 @@ named after its symptom. An entry that another names without a directory is in o
 
 ## Building and testing
 
+- [Suspected losses and wrong answers of release 0.4.0](suspected-bugs.md)
+- [The stated limits, run just below and above their values](stated-limits.md)
 - [Module boundaries and the node interface](module-boundaries.md)
 - [Platform assumptions](platform-assumptions.md)
 - [Other distributions, CPUs and limits](portability.md)

@@ -14,3 +14,5 @@ and reports them as `superseded`, which also ends their `not_archived` rows.
 `test_more_sensors_add_no_record_to_a_trigger_that_no_spool_has` shows it.
 
 **Test.** `test_more_sensors_add_no_record_to_a_trigger_that_no_archive_knew` in `tests/system/test_record_integrity.py`, which failed without the fix.
+
+**Cost.** One byte of `triggers.bin` has a meaning.

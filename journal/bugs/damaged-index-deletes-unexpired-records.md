@@ -4,3 +4,4 @@
 - **Cause.** Such files wait in the list of expired records, and were tested for expiry only if they still had no entry at their turn. The repair had restored the entry by then.
 - **Fix.** Every record is tested again just before its deletion.
 - **Test:** `test_repair_of_a_lost_index_deletes_no_record_that_has_not_expired`.
+- **Cost.** None known; not timed.

@@ -8,3 +8,5 @@ The second reading of the tests had listed the scenario as lost, and porting it 
 **Fix.** The host that accepts a fault or a cancellation adds the number of its run, and every replica refuses another one. A setpoint needs none: it expires, and outlives a run anyway.
 
 **Test.** `test_request_of_an_earlier_run_is_refused`. Its request later lacked an audit report and could expire, so the test passed without this check. It has been repaired.
+
+**Cost.** A fault's entry has the run's number.

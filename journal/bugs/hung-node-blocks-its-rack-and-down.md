@@ -11,3 +11,5 @@ of a rack that stalls, so no new timeout is needed.
 A hung node of a host's own replica, or of a plant on one machine, has [its own entry](hung-process-stops-its-plant.md).
 
 **Test.** `test_rack_with_a_hung_node_rejoins_and_exits`, with a node that hangs before it loads its state or runs its first step. Both cases hung before.
+
+**Cost.** A debugger can hold a node only briefly.

@@ -4,3 +4,4 @@
 - **Cause.** A run dates such a kill at `duration_ms`. Replay files of 0.4.0 can also have a scripted event there.
 - **Fix.** A file of that name may have an event at its end. It has no other mark, and earlier ones must keep opening.
 - **Test:** `test_replay_file_may_have_an_event_at_the_end`.
+- **Cost.** None known; not timed.

@@ -4,3 +4,4 @@
 - **Cause.** To keep linked volumes, the deletion followed every link, also one inside a node's directory.
 - **Fix.** A node's directory can be a link. A link inside it is deleted, not followed, both by a restoration and by the simulated loss of a disk.
 - **Tests:** `DiskSnapshot.RestoresADirectoryThatWasChangedTornOrLinkedElsewhere`, and `FileTree.ClearingALinkedDirectoryDeletesNothingBehindALinkInIt`.
+- **Cost.** None known; not timed.

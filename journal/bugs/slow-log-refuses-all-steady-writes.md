@@ -5,3 +5,4 @@
 - **Fix.** A write expires only if it has waited twice as long as the last commit took. Otherwise the later write is ordered up to 40 cycles after it.
 - **What failed.** The log's average commit time needs 30 commits to follow such a change, and gave 8 of 100.
 - **Test:** `test_steady_writes_do_not_supersede_each_other_while_the_log_is_slow`.
+- **Cost.** A later write can wait 40 cycles.
