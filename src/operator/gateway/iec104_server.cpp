@@ -50,7 +50,7 @@ using Sessions = std::vector<std::shared_ptr<Session>>;
 
 struct Server {
   Sessions sessions;
-  /// One table serves all clients, so that no number of them adds work to the plant. Each new session ensures it.
+  /// One table serves all clients, so that no number of them adds work to the plant.
   std::optional<PointTable> table;
 };
 
@@ -73,6 +73,7 @@ Awaitable<void> scan_points(FrontEnd& front_end, std::shared_ptr<Server> server)
     std::ranges::copy_if(sessions, std::back_inserter(interrogators),
                          [](const auto& session) { return session->interrogation.has_value(); });
     const bool is_current = co_await front_end.synchronize_view();
+    if (!table) table.emplace(front_end.get_model(), is_current);
     const auto changes = encode_points(table->update_points(is_current), Cause::kSpontaneous);
     for (const auto& session : sessions) session->send_asdus(changes);
     for (const auto& session : interrogators) answer_interrogation(*session, table->interrogate_points());
@@ -123,7 +124,8 @@ void handle_command(FrontEnd& front_end, const std::shared_ptr<Session>& session
 }
 
 Awaitable<bool> serve_session(FrontEnd& front_end, ClientConnection& connection, std::shared_ptr<Server> server) {
-  if (!server->table) server->table.emplace(front_end.get_model());
+  // On several hosts, only a scan can tell whether the model is current.
+  if (!server->table && !front_end.get_options().log_timeout) server->table.emplace(front_end.get_model(), true);
   const auto session = server->sessions.emplace_back(std::make_shared<Session>(front_end, connection));
   try {
     connection.stream.socket().non_blocking(true);

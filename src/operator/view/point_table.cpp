@@ -92,11 +92,12 @@ bool exceeds_deadband(const Point& point, float reported_value) {
 
 }  // namespace
 
-PointTable::PointTable(const PlantModel& model) : model_(model), alarms_(model), points_(list_points(model, true)) {
+PointTable::PointTable(const PlantModel& model, bool is_current)
+    : model_(model), points_(list_points(model, is_current)) {
   for (const Point& point : points_) {
     if (const float* value = std::get_if<float>(&point.value)) reported_ranges_.emplace_back(*value, *value);
   }
-  std::ignore = update_points(true);
+  std::ignore = update_points(is_current);
 }
 
 std::vector<Point> PointTable::update_points(bool is_current) {
@@ -112,8 +113,11 @@ std::vector<Point> PointTable::update_points(bool is_current) {
     }
   }
   std::map<std::uint32_t, std::vector<AlarmTransition>> transitions;
-  for (auto& [signal, signal_transitions] : alarms_.collect_transitions(model_))
-    transitions[get_alarm_address(signal)] = std::move(signal_transitions);
+  if (!alarms_ && is_current && !model_.is_view_stale()) alarms_.emplace(model_);
+  if (alarms_) {
+    for (auto& [signal, signal_transitions] : alarms_->collect_transitions(model_))
+      transitions[get_alarm_address(signal)] = std::move(signal_transitions);
+  }
   for (std::size_t index = reported_ranges_.size(); index < points_.size(); ++index) {
     Point& point = points_[index];
     point.value = previous_points[index].value;

@@ -11,8 +11,8 @@ inline constexpr std::uint32_t kAddressesPerUnit = 1000;
 /// The measurements and alarms that a gateway has last reported over IEC 60870-5-104; docs/iec104.md lists them.
 class PointTable {
  public:
-  /// Starts from the present state of `model`, which outlives this object.
-  explicit PointTable(const PlantModel& model);
+  /// Starts from the present state of `model`, which outlives this object. `is_current` is as for update_points().
+  PointTable(const PlantModel& model, bool is_current);
 
   /// Returns each transition of an alarm since the last call, and each measurement that differs by more than its
   /// deadband from a value that a master has. Unless `is_current`, all is stale.
@@ -22,7 +22,9 @@ class PointTable {
 
  private:
   const PlantModel& model_;
-  AlarmTransitionTracker alarms_;
+  /// Starts with the first current view, because earlier ones are followed by the run's stored or recomputed history.
+  /// Until then, every alarm is off and stale.
+  std::optional<AlarmTransitionTracker> alarms_;
   std::vector<iec104::Point> points_;
   /// Parallel to the measurements of points_: the lowest and the highest value that any master has.
   std::vector<std::pair<float, float>> reported_ranges_;

@@ -22,7 +22,7 @@ class PointTableTest : public testing::Test {
     view_.is_interrupted = false;
     view_.units[0].summary = {1, ControllerStatus{}};
     model_.update_view(view_, 0, std::chrono::steady_clock::now());
-    table_.emplace(model_);
+    table_.emplace(model_, true);
   }
 
   void add_log_entry(NodeId observer, double time_ms, bool is_active) {
@@ -127,6 +127,19 @@ TEST_F(PointTableTest, RestartOfTheObserverEndsItsAlarm) {
   add_log_entry(1, 210, true);
   EXPECT_THAT(scan_alarm(300), IsEmpty());
   EXPECT_THAT(scan_alarm(700), ElementsAre("+210", "-210"));
+}
+
+TEST_F(PointTableTest, HistoryBeforeTheFirstCurrentViewIsNotSent) {
+  model_.update_view(view_, 0, {});
+  table_.emplace(model_, true);
+  add_changes(1, {10, 20, 30});
+  EXPECT_THAT(scan_alarm(1000), ElementsAre("+30"));
+  add_changes(2, {1, 2});
+  EXPECT_THAT(scan_alarm(1100), IsEmpty());
+
+  table_.emplace(model_, false);
+  add_changes(1, {1110, 1120, 1130}, false);
+  EXPECT_THAT(scan_alarm(2000), ElementsAre("-2000"));
 }
 
 TEST_F(PointTableTest, AlarmIsStaleWhileAnyPossibleObserverIsNotHeard) {
