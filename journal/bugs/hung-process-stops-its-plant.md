@@ -7,3 +7,4 @@
 - **What is left:** a debugger that holds a fork server, or a simulator of `peerex up`, still stops that plant or host.
 - **Cost:** a debugger can hold a node for only 8 s. The plant stands still for that long, for each hung node in turn. The twin has one more `poll()` in each step.
 - **Test:** `test_hung_processes.py`.
+- **Open:** a traced fork server stops the plant at a node's next restart. One that is only stopped by SIGSTOP is resumed. `tests/known_bugs/timing/test_traced_fork_server_stops_plant.py` is expected to fail.

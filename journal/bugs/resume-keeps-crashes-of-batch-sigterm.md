@@ -7,3 +7,4 @@
 - **What is left:** `peerex host` logs each crash with a majority at once, so a run that is started again keeps those that preceded the hosts' own signal. Its report lists them.
 - **Cost:** after a deliberate `kill` of a node, the next checkpoint is up to 100 s later. `kill -9` is as before.
 - **Test:** `test_resume_omits_the_crashes_of_a_sigterm_that_reached_the_nodes_first`.
+- **Open:** the case of `peerex host`, for which no fix was tried. `tests/known_bugs/timing/test_host_keeps_crashes_of_batch_sigterm.py` is expected to fail.

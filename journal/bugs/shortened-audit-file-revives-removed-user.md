@@ -6,3 +6,4 @@
 - **Fix.** On one machine, each removal also creates an empty file in `operator/revoked_tokens`, before it is confirmed. A log that opens with such a user removes that user again. A mark is true for ever, so no backup or snapshot has to keep it consistent. On several hosts, [the file is repaired](damage-before-up-reaches-all-hosts.md).
 - **Cost.** One file and one sync for each removal. On one machine the other lost entries still go unnoticed.
 - **Test.** `AuditLogTest.RemovalOutlastsTheLossOfTheEndOfTheLog`.
+- **Open:** the unnoticed loss of entries on one machine, for which no fix was tried. `tests/known_bugs/timing/test_shortened_audit_file_loses_entries.py` is expected to fail.
