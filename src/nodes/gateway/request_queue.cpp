@@ -154,9 +154,11 @@ void RequestQueue::add_order_notice(const ClientRequest& notice, std::int64_t no
   for (Attempt& attempt : attempts_) {
     if (attempt.request.request_key != notice.request_key || attempt.phase > Phase::kReading) continue;
     attempt.overtake_time = std::min(attempt.overtake_time, now);
-    // The cycle in which a delayed notice was sent is unknown.
-    attempt.is_cancelled |=
-        wait_cycles > kMaxNoticeWaitCycles || (notice.kind == AttemptKind::kShed && attempt.phase == Phase::kQueued);
+    // The cycle in which a delayed notice was sent is unknown. One in a station's mode precedes the later write in this
+    // gateway's own input, so that write has no version before `now`, unless a notice for it arrives in this step too.
+    const bool is_first_step = attempt.step_time == attempt.arrival_time;
+    const bool is_late = wait_cycles > kMaxNoticeWaitCycles && (!is_station_mode(notice.mode) || is_first_step);
+    attempt.is_cancelled |= is_late || (notice.kind == AttemptKind::kShed && attempt.phase == Phase::kQueued);
   }
 }
 

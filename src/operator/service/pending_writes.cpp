@@ -27,10 +27,13 @@ std::vector<Event> PendingWrites::add_write(const Event& write, WriteArrival arr
           !is_superseded(earlier.arrival, arrival))
         return false;
       // One queue gives versions in the order of arrival.
-      const bool shares_queue = unit == write.target && earlier.gateway == write.gateway;
-      if (!sheds_queue && (shares_queue || std::exchange(earlier.is_overtaken, true))) return false;
+      const bool is_local = !sheds_queue && earlier.gateway == write.gateway;
+      if (is_local && (unit == write.target || earlier.is_overtaken)) return false;
+      // A local notice can wait for any time, so it does not replace the notice for a write of the other gateway.
+      if (!sheds_queue && std::exchange(is_local ? earlier.has_local_notice : earlier.is_overtaken, true)) return false;
       notices.push_back({.type = EventType::kSetpoint,
                          .target = static_cast<UnitId>(unit),
+                         .control_mode = is_local ? write.control_mode : ControlMode::kVoltage,
                          .retry_policy = sheds_queue ? RetryPolicy::kShed : RetryPolicy::kOvertaken,
                          .gateway = earlier.gateway,
                          .request_id = earlier.request_id});

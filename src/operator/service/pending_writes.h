@@ -24,7 +24,7 @@ class PendingWrites {
 
   /// Returns the notices that must enter the plant together with `write`, for the writes of its unit or of the
   /// station's target that arrived over kMinClientTimeout before it. With `sheds_queue`, those that still wait in a
-  /// queue end.
+  /// queue end. Otherwise a notice to the gateway of `write` is local, and has the station's mode of `write`.
   [[nodiscard]] std::vector<Event> add_write(const Event& write, WriteArrival arrival, bool sheds_queue);
   /// These two take what a gateway's step has read and answered. Any thread may call them.
   void add_request(NodeId gateway, const ClientRequest& request);
@@ -43,7 +43,9 @@ class PendingWrites {
     bool writes_target = false;
     /// 0 until the gateway's step has read it.
     std::uint64_t attempt_id = 0;
+    /// These two tell whether it has had a notice for a write of the other gateway, and for one of its own.
     bool is_overtaken = false;
+    bool has_local_notice = false;
   };
 
   std::mutex mutex_;

@@ -21,7 +21,7 @@ class PendingWritesTest : public testing::Test {
     bool sheds_queue = false;
   };
 
-  /// Returns "KIND:REQUEST_ID" of each notice.
+  /// Returns "KIND:REQUEST_ID" of each notice, followed by ":local" if it is in a station's mode.
   std::vector<std::string> add_write(const Write& write) {
     const Event event{.type = EventType::kSetpoint,
                       .target = write.unit,
@@ -30,7 +30,8 @@ class PendingWritesTest : public testing::Test {
                       .request_id = write.request_id};
     std::vector<std::string> notices;
     for (const Event& notice : writes_.add_write(event, {write.epoch, write.time_ms * kMillisecond}, write.sheds_queue))
-      notices.push_back(std::string(get_name(notice.retry_policy)) + ":" + notice.request_id);
+      notices.push_back(std::string(get_name(notice.retry_policy)) + ":" + notice.request_id +
+                        (is_station_mode(notice.control_mode) ? ":local" : ""));
     return notices;
   }
 
@@ -53,7 +54,9 @@ TEST_F(PendingWritesTest, OvertakesOnlyMuchEarlierUnansweredWritesOfAnotherQueue
 TEST_F(PendingWritesTest, WritesOfTheTargetOvertakeEachOtherAcrossUnits) {
   add_write({"voltage"});
   add_write({.request_id = "target", .mode = ControlMode::kBusVoltage});
-  EXPECT_THAT(add_write({"later", 300, 1, 1, ControlMode::kBusVoltage}), ElementsAre("overtaken:target"));
+  EXPECT_THAT(add_write({"later", 300, 1, 1, ControlMode::kBusVoltage}), ElementsAre("overtaken:target:local"));
+  EXPECT_THAT(add_write({"same_gateway", 301, 1, 1, ControlMode::kBusVoltage}), ElementsAre());
+  EXPECT_THAT(add_write({"other_gateway", 302, 2, 1, ControlMode::kBusVoltage}), ElementsAre("overtaken:target"));
 }
 
 TEST_F(PendingWritesTest, WriteOfAnotherEpochIsEarlierWhateverItsClockSaid) {

@@ -36,6 +36,36 @@ double compute_final_bus_voltage_pu(const UnitRun& run) {
                   0.14 * std::complex<double>(row.reactive_power_pu, row.active_power_pu) / row.voltage_pu);
 }
 
+TEST(StationTarget, LocalNoticeThatWaitsInABacklogCancelsNoRequest) {
+  EventList events{make_setpoint(5, "u01", "bus_voltage", 1.01, "old")};
+  // These fill the gateway's input for three steps.
+  for (int index = 0; index < 3 * 128; ++index)
+    events.push_back(make_setpoint(5, "u02", "bus_voltage", 0, fmt::format("answered{}", index), "overtaken"));
+  events.insert(events.begin() + 256, make_setpoint(5, "u01", "bus_voltage", 1.02, "queued"));
+  events.push_back(make_setpoint(5, "u01", "bus_voltage", 0, "queued", "overtaken"));
+  events.push_back(make_setpoint(5, "u02", "bus_voltage", 0.99, "new"));
+  const UnitRun run(200, events, kStation);
+  const std::vector<Attempt> attempts = run.get_attempts();
+  EXPECT_EQ(attempts.at(256).reply.result, SetpointResult::kAcknowledged);
+  EXPECT_LT(attempts.at(256).reply.version, attempts.back().reply.version);
+}
+
+TEST(StationTarget, LocalNoticeKeepsTheOrderOfVersionsAfterAnyPauseOrDelay) {
+  for (const int duration_ms : {1, 2, 3, 5, 12}) {
+    for (const std::string& fault :
+         {make_event(4, "pause", "gateway1", duration_ms), make_event(5.5, "pause", "gateway1", duration_ms),
+          make_event(4, "isolate", "gateway1", duration_ms, "from = 'u01.*'")}) {
+      const UnitRun run(150,
+                        {fault, make_setpoint(4.5, "u01", "bus_voltage", 1.01, "old"),
+                         make_setpoint(6, "u01", "bus_voltage", 0, "old", "overtaken"),
+                         make_setpoint(6, "u02", "bus_voltage", 0.99, "new")},
+                        kStation);
+      const auto attempts = run.get_attempts();
+      EXPECT_LT(attempts.front().reply.version, attempts.back().reply.version) << fault;
+    }
+  }
+}
+
 TEST(StationTarget, OutlastsTheUnitThatHasSetIt) {
   const std::string leave = make_setpoint(60, "u01", "voltage", 1, "leave");
   for (const EventList& loss :
