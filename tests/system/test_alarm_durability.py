@@ -26,7 +26,7 @@ def is_death_stored(events):
                for _, time_ns, _, _, _, _, alarm, is_active in SLOT.iter_unpack(slots))
 
 
-@pytest.mark.parametrize("power_loss_ms", [420, pytest.param(316, marks=KNOWN_BUG)])
+@pytest.mark.parametrize("power_loss_ms", [320, pytest.param(316, marks=KNOWN_BUG)])
 def test_change_survives_a_power_loss_of_all_nodes(power_loss_ms):
     assert is_death_stored(f'{{ at_ms = {power_loss_ms}, type = "crash", target = ["u01.*", "gateway?", "archive?"], '
                            'duration_ms = 50 }')

@@ -16,8 +16,8 @@ constexpr std::size_t kSlotsPerBlock = 256;
 /// These leave room in a gateway's storage queue of 256 requests and 1 MiB, so no request is rejected.
 constexpr std::size_t kMaxPendingWriteCount = 240;
 constexpr std::size_t kMaxPendingSlotCount = 72 * kSlotsPerBlock;
-/// Lets the writes of successive steps share a sync.
-constexpr TimeNs kWriteBackNs = 50 * kMillisecond;
+/// By section. Lets the floods of path alarms share syncs; the other changes are synced at once.
+constexpr std::array<TimeNs, AlarmLog::kSectionCount> kWriteBackNs{0, 50 * kMillisecond};
 constexpr TimeNs kWriteTimeoutNs = 100 * kMillisecond;
 
 struct StoredSlot {
@@ -136,7 +136,7 @@ bool AlarmStore::submit_write(std::size_t section, SlotRange range, bool defers_
                           .path = paths_[section],
                           .offset = range.first * sizeof(StoredSlot),
                           .data = std::as_bytes(std::span(slots.data(), slots.size())),
-                          .write_back_ns = kWriteBackNs,
+                          .write_back_ns = kWriteBackNs[section],
                           .defers_sync = defers_sync});
 }
 
