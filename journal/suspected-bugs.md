@@ -18,12 +18,12 @@ The rest were compared with the fixes by reading, or not tried. A name in backti
 | Only 32 schedules are validated | `campaign-calls-bad-input-crash` |
 | A waiting backup forces a checkpoint after the stop | `backup-during-down-revives-ended-run`, with lost setpoints |
 | Backups fail once `checkpoints/` is damaged | `damaged-checkpoint-content-breaks-all-backups` |
-| Another build continues or replays a run silently | `changed-plugin-replays-unfinished-run`, `replay-of-other-build-shows-other-rows` |
+| Another build continues or replays a run silently | `other-code-continues-unfinished-run`, `replay-of-other-build-shows-other-rows` |
 | `--history-mib` changes a margin | `history-limit-changes-record-margin` |
 | A station request takes one id record for each unit | `station-request-takes-id-record-per-unit` |
 | Overlapping events take quadratic time | `overlapping-events-take-quadratic-time` |
 | Hosts refuse a changed `unit_count`, or a stored scenario with `[operators]` | `hosts-refuse-changed-unit-count`, `restore-on-one-host-never-starts-with-operators-traffic` |
-| A restarted host cannot bind its port | Fixed: it waits 3 s |
+| A restarted host cannot bind its port | `host-cannot-bind-after-its-own-exit` |
 | A study waits for its last task | `stalled-last-task`; shown only with a plain client |
 | An IEC 104 master's value is two deadbands old; one cut link fails a follower's setpoints; one attempt gets two audit entries | Fixed with the other bugs of IEC 104, hosts and the audit log |
 | During a stopped plant's backup, `up` says that it is running | No file: nothing is lost, and it ends with the backup |

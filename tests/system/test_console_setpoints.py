@@ -10,8 +10,8 @@ from running_plant import SHORT_RECORDS, SMALL_PLANT, start_plant
 
 
 @pytest.fixture
-def plant():
-    with start_plant(*SMALL_PLANT, *SHORT_RECORDS) as running_plant:
+def plant(request):
+    with start_plant(*SMALL_PLANT, *SHORT_RECORDS, *getattr(request, "param", [])) as running_plant:
         yield running_plant
 
 
@@ -73,6 +73,9 @@ def test_form_says_when_another_client_has_replaced_its_setpoint(plant, console)
     console.wait_for_text("#setpoint-result", "Replaced", "1.0020")
 
 
+# The console and the test read the bus voltage at different times, and the default grid moves it by 0.001 pu a second.
+@pytest.mark.parametrize("plant", [["--set", "grid.fluctuation_pu=0", "--set", "sensor.noise_rms_pu=0"]],
+                         indirect=True, ids=["constant_grid"])
 def test_station_is_raised_and_lowered_also_when_a_gateway_crashes_in_the_write(plant, console):
     console.find_element("#setpoint-raise:enabled").click()
     bus_voltage_pu = plant.fetch_json("status")["station"]["bus_voltage_pu"]
