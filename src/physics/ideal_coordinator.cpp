@@ -32,9 +32,7 @@ void IdealCoordinator::advance_cycle() {
   units.reserve(units_.size());
   for (const Unit& unit : units_) units.push_back(unit.delivered);
   order_ = coordinator_.compute_order(units, target_);
-  if (!order_) return;
-  order_ = fault_filter_.filter_order(*order_, units, cycle_count_);
-  target_ = order_->target;
+  if (order_) target_ = order_->target;
 }
 
 }  // namespace peerex

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "control/fault_order_filter.h"
+#include "control/joint_control.h"
 
 namespace peerex {
 
 /// Gives the regulators of a model the orders that gateways without faults would, with the same mean delay.
 class IdealCoordinator {
  public:
-  explicit IdealCoordinator(const PlantConfig& plant)
-      : coordinator_(plant), fault_filter_(plant), units_(plant.units.size()) {}
+  explicit IdealCoordinator(const PlantConfig& plant) : coordinator_(plant), units_(plant.units.size()) {}
 
   /// `unit.is_limited` is that of this cycle alone. Call it for each unit, and then advance_cycle().
   void update_unit(std::size_t index, const JointUnit& unit);
@@ -18,7 +17,7 @@ class IdealCoordinator {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(cycle_count_, target_, order_, fault_filter_);
+    archive(cycle_count_, target_, order_);
     archive.transfer_fixed(units_);
   }
 
@@ -37,7 +36,6 @@ class IdealCoordinator {
   };
 
   JointCoordinator coordinator_;
-  FaultOrderFilter fault_filter_;
   std::vector<Unit> units_;
   std::int64_t cycle_count_ = 0;
   Setpoint target_;

@@ -45,7 +45,6 @@ JointOrderSender::JointOrderSender(const BootContext& context, Participant& part
       participant_(participant),
       monitor_(monitor),
       coordinator_(context.plant),
-      fault_filter_(context.plant),
       // Gateways that boot together take turns.
       next_send_time_(layout_.get_role_index(context.node) * kPeriodCycles / 2),
       ordered_versions_(layout_.unit_count) {}
@@ -72,9 +71,9 @@ void JointOrderSender::step(std::int64_t now) {
   if (!order) return;
   const Setpoint target{.value_pu = order->target.value_pu, .mode = order->target.mode};
   const bool is_new_target = std::exchange(target_, target) != target;
-  JointOrderMessage message{
-      .order = fault_filter_.filter_order(*order, units, now),
-      .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) { return cycle.has_value(); })};
+  JointOrderMessage message{.order = *order, .unit_count = std::ranges::count_if(status_cycles, [](const auto& cycle) {
+                                               return cycle.has_value();
+                                             })};
   for (const UnitId unit : get_unit_ids(layout_)) {
     if (!is_joint(units[unit].setpoint.mode)) continue;
     const bool is_new_version = std::exchange(ordered_versions_[unit], versions[unit]) != versions[unit];

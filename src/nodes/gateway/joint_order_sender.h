@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/fault_order_filter.h"
 #include "nodes/gateway/plant_monitor.h"
 #include "nodes/messages/joint_order_message.h"
 
@@ -18,7 +17,7 @@ class JointOrderSender {
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(next_send_time_, view_revision_, target_, fault_filter_);
+    archive(next_send_time_, view_revision_, target_);
     archive.transfer_fixed(ordered_versions_);
   }
 
@@ -30,7 +29,6 @@ class JointOrderSender {
   Participant& participant_;
   const PlantMonitor& monitor_;
   JointCoordinator coordinator_;
-  FaultOrderFilter fault_filter_;
   std::int64_t next_send_time_;
   std::uint64_t view_revision_ = 0;
   /// Of the last order. Its version is 0.
