@@ -255,7 +255,7 @@ The others were matched with a test by its scenario or name; no old bug was put 
 | `stopped-twin-outlives-launcher` | A twin's process without a plug-in | `test_plugins.py::test_stopped_twin_ends_with_the_launcher` |
 | `twin-kill-changes-digest` | The same | `test_plugins.py::test_killing_the_twin_changes_neither_verdict_nor_digest` |
 
-## The changes from a1fd404d to 958e425b
+## The changes from a1fd404d to 8b9d6f79
 
 The reader was a model that had written none of them. It built nothing. A row rests on reading unless it says "Run".
 
@@ -283,7 +283,7 @@ The reader was a model that had written none of them. It built nothing. A row re
 | The campaign's ESAC8B has `kir` 12 instead of 30 | A changed workload after a failing run. That `fail` was right, but no test kept the case | Accepted, now that `test_overshoot_beyond_a_tenth_of_a_step_fails` does |
 | The campaign's second test compares joint control with its target, not the twin | The same bands, and the twin has another ramp after such faults | Accepted |
 | Three scripts of hosts in `fixed/` wait up to 60 s instead of 2 or 10 | Run: each still shows its bug on a1fd404d | Accepted |
-| The script of `down` on a stalled rack no longer requires that host a is the executor | With another executor it passes without its trigger | **Objected** |
+| The script of `down` on a stalled rack no longer requires that host a is the executor | With another executor it passed without its trigger | Objected. It now finds the executor |
 | The script of IEC 104's memory measures 6 s instead of 15 | The same limit for each second | Accepted |
 | Three tests had asserted a bug: no report after a plug-in's failure, the end of a cascade with one station, and dropped audit entries | The same faults, and more is required | Accepted |
 | Two tests of unpacked backups damage or delete one copy | Equal copies are now recovered, so only that still gives lost records. The undamaged case compares the downloads | Accepted |
@@ -291,6 +291,7 @@ The reader was a model that had written none of them. It built nothing. A row re
 | A gateway that crashes itself may lose its reply | Its audit entry is required in either case | Accepted |
 | The request of an earlier run, six lost records after 2,100 ms, the replay after a failed sync, the trial of hosts, and steady writes on a slow log | Each is stricter than at a1fd404d | Accepted |
 | The script of two old disks lost its first setpoint, and two scenarios of high readings were replaced | The former cases are passing tests, and the new ones show what remains | Accepted |
+| The test of the console's step has a constant grid and no noise, after a failing run | It compared two readings of a moving voltage. Its assertions are unchanged | Accepted |
 | A further register, series, field or option in an expectation; removed `xfail` marks | No assertion is weaker | Accepted |
 | The deleted scripts of `known_bugs` | Each bug's entry names a test that exists. That of the checkpoint interval tests only its formula, not the hosts' limit. A clustered server's restart is imitated by a purge. The executor's SIGTERM in a backup requires its exit, not the handover. Three large cases are tested at a small size | Accepted. No old bug was put back |
 
@@ -306,10 +307,15 @@ The reader was a model that had written none of them. It built nothing. A row re
 | [Two old disks](bugs/two-old-disks-restore-older-setpoint.md) | No start can decide the rest | Agreed. A gateway's alarm afterwards is left to try |
 | [Versions after power losses](version-time-base.md) | No controller or gateway can order them. A lease on the other nodes' disks could, and two cases are decidable. None of that was built | **A fix is left to try** |
 | [A host that computed differently](bugs/different-computation-before-checkpoint.md) | The argument is one of cost. A second host that computes each interval would find it, and was not tried | **A fix is left to try** |
-| [Lost alarm changes](bugs/alarm-changes-are-lost.md) | Agreed for the last 4 ms, and for two replaced disks. But the attempt worked: it shortened 50 ms to 4, and was reverted for its speed alone | **A fix is left to apply** |
+| [Lost alarm changes](bugs/alarm-changes-are-lost.md) | Agreed for the last 4 ms, and for two replaced disks. But the attempt worked: it shortened 50 ms to 4, and had been reverted for its speed alone | Objected to the revert. The fix is back, and its test requires 6 ms |
 | [Unconfirmed readings](unconfirmed-readings.md#what-is-left) | A real attempt, measured on new seeds. Its new exclusions of right sensors are milder than a trip. The five remaining failures were not traced | Agreed that it failed in part; not shown to be impossible |
 | [Ambiguous links](ambiguous-links.md#still-open) | A real attempt. The ring's case has the same evidence as another, and the lossy uplink needs loss rates | Agreed for the ring |
 | [A late second copy in a long run](bugs/late-record-passes-in-long-run.md) | A false `pass`, which now has an expected failure. `undecided` beyond the bound, as for awaited triggers, was not tried | **A fix is left to try** |
 | [A replay after two failed writes](bugs/replay-differs-after-slow-version-store-failure.md) | An event could name the lost writes. It has no test | **A fix is left to try** |
+| [A host that still computes the last run](bugs/repair-ignores-host-that-recomputes-last-run.md) | A lost setpoint, now without a verdict. One real attempt failed, and the entry names another | **A fix is left to try** |
+| [Joint control in a grid fault](bugs/joint-control-fails-twin-in-grid-fault.md) | The revert is right: the fix failed on more ordinary faults than the bug. A hold in the controllers was not tried | **A fix is left to try** |
+| [The sharing with a negative droop](bugs/sharing-overshoots-with-negative-droop.md) | A real attempt failed, and a wider rule would be slack | Agreed |
+| [Notices that end a long queue](bugs/notices-cancel-queued-station-requests.md) | The reply is true. The cause of the rest was not traced | Not shown to be impossible |
+| [The margin of `records`](bugs/history-limit-changes-record-margin.md), a shortened audit file, a killed plant's copy, a traced fork server, and a batch system's SIGTERM under `host` | Each has an expected failure, and no fix was tried | **A fix is left to try** |
 | [Overlapping events](bugs/overlapping-events-take-quadratic-time.md), [the ids of station requests](bugs/station-request-takes-id-record-per-unit.md), and 80 hosts on 8 cores | No fix was tried, and no wrong answer was shown | **A fix is left to try** |
 | [Lasting failures](lasting-failures.md) | The counts add up. It shows equal verdicts for 4.4 s and up to four units, not for slower effects such as a clock's drift or a hot winding | Agreed within that range |
