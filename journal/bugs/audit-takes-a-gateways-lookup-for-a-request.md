@@ -6,5 +6,5 @@
   [Storing late attempts](attempt-read-after-pause-lets-retry-revert.md) made lookups frequent.
 - **Fix,** in the test. It reads the declarations from `replay.toml`. A lookup is a declared retry of an id without a version, after a notice at the same gateway, and is owed no acknowledgement.
   A client's retry may expire after an expired lookup only if the clients' record shows another acknowledgement since its first attempt.
-- **Test:** `test_only_a_declared_retry_after_a_notice_of_its_gateway_is_a_lookup`.
+- The notice `expired` has since replaced those lookups, so this rule and its test are gone.
 - **Cost.** None in the product.
