@@ -100,6 +100,8 @@ def test_listings_that_arrive_during_a_read_of_the_indices_share_the_next_read()
         with index_path.open("wb"):
             for connection in others:
                 connection.request("GET", "/api/v1/records")
+            # A listing reads only an index that has changed.
+            os.utime(index_path)
             # The gateway's event loop has read those requests once it has answered a later one.
             plant.fetch_json("status")
         assert first.getresponse().status == 200
