@@ -107,7 +107,9 @@ Without a voltage, a soft start's reference is now at least the held current, up
 
 Run 8879 of the campaign with seed 610001 showed a cost of counting three restarted controllers as unsettled: with stale estimates they excluded right sensors, and could not match their peer. A joiner that has a peer's verdicts no longer guesses.
 
-## A bound on the removed flux
+## A bound on the removed flux (reverted)
+
+Commits 79e696e2 and 041afefb have this design. The whole suite then failed `restart_on_high_readings_does_not_displace_the_unit`: the unit stayed 11.7% from its twin, against 3.7% before. Its gain was small, so I reverted it without tracing that.
 
 On 1,000 further runs with all sensors wrong, from seed 1700000, one unit tripped and none slipped. In that run, and in three of five failures of the harder set, restarted controllers followed
 readings that were 4 to 10% high, below the limit for an unsettled estimate. In one, the critical clearing time fell from about 182 to 159 ms. A lower limit would exclude right sensors.
@@ -150,8 +152,11 @@ A controller that has settled does no further work. A campaign of 400 runs on se
 
 ## What is left
 
-- **Open.** The unit can still slip or trip with high readings, in 5 of the 500 runs above: it has lost 0.02 pu of flux, or has no forcing once they are excluded. I did not trace these five. `tests/system/fixtures/unconfirmed_readings/` has one, which is expected to fail.
-  Evidence that outlasts a restart was not built; it helps only if the fault began before it.
-- Of the other two failures of the harder set, one slips with right sensors too, because the controllers are down during the fault. In the other, the bridges were near their ceiling, and the twin's voltage was still 0.51 pu after 0.4 s.
-- **Open.** With right sensors, 1 to 3% of the restarts of all controllers near a disturbance hold the field current until the observer settles. A test with `tests/system/fixtures/right_readings/` is expected to fail.
+On 1,000 further runs with all sensors wrong, from seed 1700000, one unit tripped and none slipped.
+
+- **Open.** In that run, and in three of the five failures that I traced in the harder set, restarted controllers followed readings that were 4 to 10% high, which is below the limit for an unsettled estimate. That lowers the flux: in one of them, the
+  critical clearing time fell from about 182 to 159 ms. Two tests are expected to fail, with the scenarios of `tests/system/fixtures/unconfirmed_readings/`. I found no pair of executions that makes this unavoidable.
+  A lower limit would exclude right sensors, and leave smaller errors. Exclusions that outlast a restart would help only if the fault began before it. A bound on the removed flux was built, and reverted.
+- Of the other two, one slips with right sensors too, because the controllers are down during the fault. In the other, the bridges were near their ceiling, and the twin's voltage was still 0.51 pu after 0.4 s.
+- With right sensors, about 1 in 80 restarts of all controllers in or just after a short circuit hold the field current until the observer settles.
 - With readings of 0 or frozen ones, the controllers know neither the voltage nor the stator current, and the held current does not follow the load.

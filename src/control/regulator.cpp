@@ -66,9 +66,6 @@ constexpr double kForcingMarginPu = 0.05;
 /// A falling voltage or a rising rotor angle induces field current. Without a voltage measurement, the loop opposes at
 /// most this much of it: to cancel more would remove the flux that keeps the machine in step.
 constexpr double kMaxOpposedCurrentPu = 0.05;
-/// Nor does it lower the field voltage further than this below the field current. A slowly rising rotor angle would
-/// otherwise be opposed without limit.
-constexpr double kMaxOpposingVoltagePu = 0.3;
 /// A larger induced current decays at this fraction of its rate at a constant field voltage.
 constexpr double kInducedCurrentDecayRatio = 0.25;
 /// Up to 1 pu, the field current of an unloaded machine exceeds its voltage by less than this.
@@ -323,10 +320,8 @@ RegulatorOutput Regulator::step(const Measurement& sample, const Setpoint& setpo
     error = regulate_field_current(measurement, setpoint, state);
     if (!has_voltage) error.limiter_mask |= get_mask(Limiter::kFieldCurrentFallback);
     const double induced_pu = measurement.field_current_pu - state[kFieldReferenceIndex];
-    const bool removes_flux =
-        induced_pu > 0 && measurement.field_current_pu - measurement.field_voltage_pu > kMaxOpposingVoltagePu;
     if (error.limiter_mask == get_mask(Limiter::kFieldCurrentFallback) && measurement.is_breaker_closed() &&
-        setpoint.mode != ControlMode::kFieldCurrent && (induced_pu > kMaxOpposedCurrentPu || removes_flux))
+        setpoint.mode != ControlMode::kFieldCurrent && induced_pu > kMaxOpposedCurrentPu)
       return {sustain_flux(measurement, induced_pu, state), error.limiter_mask};
   }
   // The stabiliser acts after the limiters, so that a limited machine keeps its damping.

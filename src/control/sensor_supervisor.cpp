@@ -15,13 +15,9 @@ constexpr double kNoiseToleranceFactor = 12;
 /// The estimate overrules even unanimous sensors beyond their noise, this error, and its uncertainty with a margin.
 constexpr double kMaxCommonErrorPu = 0.015;
 constexpr double kMaxMarginPu = 0.02;
-/// After a start of the unit, unconfirmed readings may remove this much flux. Even an unsettled estimate then overrules
-/// them if they are kMaxExcessPu higher. See journal/unconfirmed-readings.md.
-constexpr double kMaxRemovedFluxPu = 0.02;
-constexpr double kMaxExcessPu = 0.02;
-/// Of readings that differ by more than this, some are wrong. An unsettled estimate below 1 pu then at once overrules
-/// those that are this far from it: if all are above 1 pu, or once the uncertainty is below kMaxRoughUncertaintyPu.
-constexpr double kMaxSplitPu = 0.1;
+/// After a start of the unit, even an unsettled estimate below 1 pu overrules readings that are this much higher: those
+/// above 1 pu, or any once the uncertainty is below kMaxRoughUncertaintyPu.
+constexpr double kMaxExcessPu = 0.1;
 constexpr double kMaxRoughUncertaintyPu = 0.2;
 /// A higher uncertainty can grow again, as wrong readings de-excite the machine.
 constexpr double kSettledUncertaintyPu = 0.03;
@@ -80,9 +76,7 @@ SensorSupervisor::SensorSupervisor(const UnitConfig& unit, double noise_rms_pu, 
       min_field_change_pu_(noise_rms_pu < kMinVisibleNoisePu ? kNoiselessFieldChangePu : 0),
       exclusion_decay_(static_cast<float>(cycle_s / kExclusionDecayTimeS)),
       tolerance_pu_(std::max(kMinTolerancePu, kNoiseToleranceFactor * noise_rms_pu)),
-      min_supply_ratio_(unit.regulator.has_independent_supply() ? 0 : 1 / unit.regulator.kp),
-      flux_step_gain_(cycle_s / unit.generator.tdo_p),
-      min_setpoint_pu_(unit.regulator.setpoint_min_pu) {}
+      min_supply_ratio_(unit.regulator.has_independent_supply() ? 0 : 1 / unit.regulator.kp) {}
 
 std::optional<SelectedMeasurement> SensorSupervisor::vote_samples(const Samples& samples, Cycle cycle) {
   const bool has_adopted_mask = std::exchange(has_adopted_mask_, false);
@@ -94,10 +88,8 @@ std::optional<SelectedMeasurement> SensorSupervisor::vote_samples(const Samples&
   const VoltageEstimate estimate = update_estimate(samples, fresh_mask, *selected, cycle);
   has_settled_ |= estimate.uncertainty_pu <= kSettledUncertaintyPu;
   is_settling_ &= !has_settled_;
-  if (is_settling_) [[unlikely]]
-    update_removed_flux(selected->measurement);
-  const bool may_guess = is_settling_ && !has_adopted_mask;
-  implausible_mask_ = judge_sensors(samples, fresh_mask, selected->measurement, estimate, may_guess);
+  implausible_mask_ =
+      judge_sensors(samples, fresh_mask, selected->measurement, estimate, is_settling_ && !has_adopted_mask);
   update_intermittent_mask(get_excluded_mask() & ~excluded_mask);
   // The sample that excludes a sensor must not reach the regulator, or each burst of an intermittent fault would.
   if (get_excluded_mask() != excluded_mask) selected = select_measurement(samples, cycle, get_excluded_mask());
@@ -189,13 +181,6 @@ VoltageEstimate SensorSupervisor::update_estimate(const Samples& samples, std::u
                    std::abs(previous.voltage_pu - estimate_.voltage_pu) + previous.uncertainty_pu)};
 }
 
-void SensorSupervisor::update_removed_flux(const Measurement& median) {
-  // The field winding's equation needs neither a voltage transformer nor an initial state.
-  const double decrease_pu = flux_step_gain_ * (median.field_current_pu - median.field_voltage_pu);
-  // At a lower reading the regulator forces the field, and a decrease is that of a grid fault.
-  if (decrease_pu < 0 || (decrease_pu > 0 && median.voltage_pu > min_setpoint_pu_)) removed_flux_pu_ += decrease_pu;
-}
-
 std::uint8_t SensorSupervisor::judge_sensors(const Samples& samples, std::uint8_t fresh_mask, const Measurement& median,
                                              const VoltageEstimate& estimate, bool may_guess) const {
   const auto get_voltage_pu = [&](int index) -> double { return samples[index].values[kVoltageIndex]; };
@@ -215,16 +200,12 @@ std::uint8_t SensorSupervisor::judge_sensors(const Samples& samples, std::uint8_
     if (get_error_pu(get_voltage_pu(index)) < get_error_pu(best_pu)) best_pu = get_voltage_pu(index);
     return std::isfinite(get_voltage_pu(index));
   });
-  double max_guess_pu = HUGE_VAL;
-  if (may_guess && estimate.uncertainty_pu < HUGE_VAL) {
-    const double max_right_pu = estimate.uncertainty_pu < kMaxRoughUncertaintyPu ? estimate.voltage_pu : 1;
-    if (highest_voltage_pu_ - lowest_voltage_pu_ > kMaxSplitPu && best_pu > max_right_pu && estimate.voltage_pu < 1)
-      max_guess_pu = kMaxSplitPu;
-    if (removed_flux_pu_ > kMaxRemovedFluxPu && best_pu > std::max(min_setpoint_pu_, estimate.voltage_pu))
-      max_guess_pu = kMaxExcessPu;
-  }
+  const double max_right_pu = estimate.uncertainty_pu < kMaxRoughUncertaintyPu ? estimate.voltage_pu : 1;
+  const bool calls_for_de_excitation =
+      may_guess && best_pu > max_right_pu && estimate.voltage_pu < 1 && estimate.uncertainty_pu < HUGE_VAL;
   const double margin_pu = std::min(estimate.uncertainty_pu, kMaxMarginPu);
-  const double max_error_pu = std::clamp(estimate.uncertainty_pu + margin_pu, kMaxCommonErrorPu, max_guess_pu);
+  const double max_error_pu = std::clamp(estimate.uncertainty_pu + margin_pu, kMaxCommonErrorPu,
+                                         calls_for_de_excitation ? kMaxExcessPu : HUGE_VAL);
   const std::uint8_t wrong_mask = filter_sensors(valid_mask, [&](int index) {
     const double voltage_pu = get_voltage_pu(index);
     const double hysteresis_pu = has_bit(implausible_mask_, index) ? 0 : noise_pu;

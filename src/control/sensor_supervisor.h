@@ -39,7 +39,7 @@ class SensorSupervisor {
   template <typename Archive>
   void serialize(Archive& archive) {
     archive(frozen_mask_, implausible_mask_, outvoted_mask_, intermittent_mask_, states_, estimate_cycle_, estimate_,
-            observer_, is_settling_, has_settled_, has_adopted_mask_, has_stator_current_, removed_flux_pu_);
+            observer_, is_settling_, has_settled_, has_adopted_mask_, has_stator_current_);
   }
 
  private:
@@ -64,8 +64,7 @@ class SensorSupervisor {
   /// Returns an estimate that holds for each sample of `selected`.
   VoltageEstimate update_estimate(const Samples& samples, std::uint8_t fresh_mask, const SelectedMeasurement& selected,
                                   Cycle current_cycle);
-  void update_removed_flux(const Measurement& median);
-  /// Returns the next implausible_mask_. With `may_guess`, an uncertain estimate overrules higher readings.
+  /// Returns the next implausible_mask_. With `may_guess`, an uncertain estimate overrules much higher readings.
   [[nodiscard]] std::uint8_t judge_sensors(const Samples& samples, std::uint8_t fresh_mask, const Measurement& median,
                                            const VoltageEstimate& estimate, bool may_guess) const;
   void update_intermittent_mask(std::uint8_t newly_excluded_mask);
@@ -84,8 +83,6 @@ class SensorSupervisor {
   Cycle estimate_cycle_ = 0;
   VoltageEstimate estimate_;
   FluxObserver observer_;
-  /// While is_settling_, the net fall of E'q that the readings can have caused.
-  double removed_flux_pu_ = 0;
 
   // These follow from the members above and the samples, and let a cycle with healthy sensors skip its loops.
   /// The range of the fresh voltages; infinite if one is NaN.
@@ -102,10 +99,6 @@ class SensorSupervisor {
   double tolerance_pu_;
   /// The lowest terminal voltage for each pu of field voltage: 0 with an independent supply.
   double min_supply_ratio_;
-  /// The cycle time over T'do.
-  double flux_step_gain_;
-  /// The regulator does not de-excite the machine because of a lower reading.
-  double min_setpoint_pu_;
 };
 
 }  // namespace peerex

@@ -186,11 +186,3 @@ def test_restart_of_all_controllers_with_all_sensors_wrong_does_not_trip_the_uni
     assert json.loads(Path("run/report.json").read_text())["units"]["u01"]["trip_us"] is None
     alarms = run_peerex("export", "run", "alarms").stdout
     assert "voltage_measurement_lost" in alarms and "lost_synchronism" not in alarms
-
-
-@pytest.mark.parametrize("name", ["restart_near_a_short_circuit",
-                                  pytest.param("restart_before_de_excitation", marks=OPEN_BUG_MARKS)])
-def test_restart_of_all_controllers_excludes_no_right_sensor(name):
-    scenario = FIXTURE_DIRECTORY / "right_readings" / f"{name}.toml"
-    run_peerex("run", scenario, "--output", "run", "--runtime", "inprocess", expected_status=1)
-    assert "voltage_measurement_lost" not in run_peerex("export", "run", "alarms").stdout
