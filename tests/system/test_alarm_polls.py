@@ -23,6 +23,9 @@ def test_gateway_acknowledges_a_setpoint_while_it_reads_its_alarm_log(monkeypatc
     monkeypatch.setenv("LD_PRELOAD", build_library("blocked_thread.c"))
     with ThreadPoolExecutor() as executor, start_plant(*SMALL_PLANT) as plant:
         fifo_path = str(wait_until(lambda: read_process_table("plant").get("gateway1")))
+        # The FIFO must not catch the threads in which a gateway reads its files at its start.
+        plant.wait_for_time(500)
+        assert plant.send_request("audit")[0] == 200
         os.mkfifo(fifo_path)
         poll = executor.submit(plant.run_curl, path, "--fail")
         with open(wait_until(lambda: open_fifo_with_reader(fifo_path)), "wb"):
